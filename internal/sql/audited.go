@@ -39,7 +39,7 @@ func (x *execution) auditOfDefinition(tree *pg.Node) (_ audit.Action, text strin
 		text = x.auditText()
 	}
 	switch tag := define.Tag(tree); {
-	case strings.HasSuffix(tag, " ROLE"):
+	case strings.HasSuffix(tag, " ROLE"), tree.GetGrantStmt() != nil:
 		return audit.User, text
 	case tag == "ALTER SYSTEM":
 		return audit.Setting, text
@@ -96,14 +96,29 @@ func (x *execution) auditOutcome(err error) {
 	s := x.session
 	s.auditFailure(x.ctx, err, x.audited...)
 	s.transaction.audited = s.transaction.audited || len(x.audited) > 0 && err == nil && s.transaction.HasWork()
-	// Anyone can be denied as often as they like, and a program may overwrite readings with every write.
+	// Anyone can be denied as often as they like, and a program may overwrite readings or delete a row with every write.
 	if isDenial(err) {
 		// It may have been denied before it was parsed.
 		x.config().Audit.Attempt(s.auditEntry(audit.Denied, activity.WithoutSecrets(x.ownText()), err))
-	} else if x.overwrites {
-		x.config().Audit.Attempt(s.auditEntry(audit.Correction, activity.WithoutHashes(x.ownText()), err))
+	} else if x.routine != audit.None {
+		x.config().Audit.Attempt(s.auditEntry(x.routine, activity.WithoutHashes(x.ownText()), err))
 	}
-	x.audited, x.overwrites = nil, false
+	x.audited, x.routine = nil, audit.None
+}
+
+// manyRows is how many a DELETE removes to be announced, which costs a write to the meta range. A program may delete a few with every request.
+const manyRows = 100
+
+// auditDeletion comes before a DELETE of rows takes effect.
+func (x *execution) auditDeletion(rows int) error {
+	if rows >= manyRows {
+		x.routine = audit.None
+		return x.auditAs(audit.Delete, fmt.Sprintf("/* %d rows */ %s", rows, x.auditText()))
+	}
+	if rows > 0 && !x.hasEntry(audit.Delete) {
+		x.routine = audit.Delete
+	}
+	return nil
 }
 
 func isDenial(err error) bool { return err != nil && sqlstate.Is(err, pgerrcode.InsufficientPrivilege) }

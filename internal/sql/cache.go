@@ -69,7 +69,7 @@ func (c *planCache) find(current *catalog.Catalog, source *parse.Statement, decl
 }
 
 func (s *statement) matches(source *parse.Statement, declared []types.Type) bool {
-	return s.literals.Fit(source.Literals) && slices.Equal(s.declared, declared)
+	return s.path == source.Path && s.literals.Fit(source.Literals) && slices.Equal(s.declared, declared)
 }
 
 // knows reports whether some statement of the given shape has been parsed.

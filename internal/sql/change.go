@@ -152,7 +152,7 @@ func (c *change) propose(x *execution, emit func([][]types.Value) error) error {
 			if s, err = x.rowStatement(&source, nil); err != nil {
 				return err
 			}
-			if err := x.authorize(s.role); err != nil {
+			if err := x.authorizeWith(s.role, s.smallReads); err != nil {
 				return err
 			}
 			shape = append(shape[:0], source.Shape...)
@@ -237,6 +237,11 @@ func (c *change) proposeAndWrite(x *execution) ([]*rowChange, error) {
 	batch.hidden = true
 	if err := c.queryHidden(x, batch.add); err != nil {
 		return nil, err
+	}
+	if c.Kind == bind.Delete {
+		if err := x.auditDeletion(len(batch.changes)); err != nil {
+			return nil, err
+		}
 	}
 	return c.write(x, batch.changes)
 }

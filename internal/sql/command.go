@@ -33,8 +33,8 @@ func (x *execution) define(tree *pg.Node) (tag string, err error) {
 }
 
 func (x *execution) applyDefinition(s define.Statement, edit func(func(*catalog.Catalog) error) error) error {
-	// The edit needs only the text.
-	s.Source, s.Now, s.Evaluate = &parse.Statement{Text: x.source.Text}, x.Clock, x.evaluate
+	// The edit needs only the text and the path.
+	s.Source, s.Now, s.Evaluate = &parse.Statement{Text: x.source.Text, Path: x.SearchPath()}, x.Clock, x.evaluate
 	var notices []string
 	err := edit(func(c *catalog.Catalog) (err error) {
 		notices, err = s.Apply(c)
@@ -78,7 +78,7 @@ func (p *planner) planPrepare(node *pg.PrepareStmt) error {
 	written, parameters := strings.Clone(p.source.Text), p.source.Parameters
 	p.needs = bind.NeedsCatalog
 	p.run = func(x *execution) (string, error) {
-		text, err := bind.Prepared(x.catalog, &parse.Statement{Text: written, Parameters: parameters}, node, declared, x.evaluate)
+		text, err := bind.Prepared(x.catalog, &parse.Statement{Text: written, Parameters: parameters, Path: p.path}, node, declared, x.evaluate)
 		if err != nil {
 			return "", err
 		}
@@ -131,7 +131,7 @@ func (x *execution) executePrepared(node *pg.ExecuteStmt) (tag string, err error
 	if x.args, err = arguments.Literals.Append(x.session.task, nil, &x.env, x.source); err != nil {
 		return "", err
 	}
-	if err := x.authorize(arguments.Role); err != nil {
+	if err := x.authorizeWith(arguments.Role, arguments.SmallReads); err != nil {
 		return "", err
 	}
 	args, err := x.queryRow(arguments.Query)

@@ -14,7 +14,6 @@ import (
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/settings"
 	"shoal/internal/system/memory"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -39,9 +38,8 @@ type cursor struct {
 	savepoints int
 	held       bool
 	snapshot   *hold
-	// role is what the query needs, and plants what it may see. kept is the memory of its statement, and batch that of the rows that it gave last.
-	role        catalog.Role
-	plants      catalog.Plants
+	used
+	// kept is the memory of its statement, and batch that of the rows that it gave last.
 	kept, batch memory.Reservation
 
 	next   func() ([][]types.Value, bool)
@@ -146,7 +144,7 @@ func (x *execution) declare(name string, columns []Column, held bool, query *pro
 	if err != nil {
 		return err
 	}
-	c, own := &cursor{name: name, columns: columns, savepoints: len(t.savepoints), held: held, role: x.role, plants: x.plants, batch: x.session.Reserve(memory.Results)}, *x
+	c, own := &cursor{name: name, columns: columns, savepoints: len(t.savepoints), held: held, used: x.used, batch: x.session.Reserve(memory.Results)}, *x
 	c.kept = x.session.Reserve(memory.Statements)
 	if err := c.kept.Resize(int64(x.session.textBytes + shapeBytes*len(x.source.Shape) + types.RowFootprint(x.args))); err != nil {
 		return err
@@ -205,7 +203,7 @@ func (x *execution) fetch(node *pg.FetchStmt) (err error) {
 	if c == nil {
 		return errNoCursor(node.Portalname)
 	}
-	x.plants = c.plants
+	x.plants, x.smallReads = c.plants, c.smallReads
 	if err := x.reauthorize(c.role); err != nil {
 		return err
 	}

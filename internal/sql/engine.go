@@ -25,6 +25,7 @@ import (
 	"shoal/internal/sql/audit"
 	"shoal/internal/sql/commit"
 	"shoal/internal/sql/define"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/sequence"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sql/spool"
@@ -134,6 +135,12 @@ func (e *Engine) newUserSession(checked *catalog.Catalog, user string, parameter
 	if err != nil {
 		return nil, err
 	}
+	if err := checkDatabase(s.newestCatalog(), user, parameters["database"]); err != nil {
+		return nil, err
+	}
+	if s.startup, err = s.startup.WithAll(first.Parameters); err != nil {
+		return nil, err
+	}
 	if inDoubt {
 		s.loginInDoubt = doubt
 	}
@@ -174,6 +181,16 @@ func (e *Engine) newSession(checked *catalog.Catalog, user string, role roleFunc
 	s.startup = settings.Defaults(user, initial == catalog.AdminRole, &s.timeouts)
 	s.settings = sessionSettings{s.startup, s.startup}
 	return s, nil
+}
+
+// checkDatabase refuses a login that is meant for another database. Drivers send the user's name if they are given none.
+func checkDatabase(c *catalog.Catalog, user, name string) error {
+	if name == "" || name == user || pgcatalog.IsDatabase(name) || c.TakesDatabase(name) {
+		return nil
+	}
+	err := sqlstate.Errorf(pgerrcode.InvalidCatalogName, "database %q does not exist", name)
+	err.Hint = "Connect to the database shoal. An admin can give it more names in " + settings.DatabaseAliases + "."
+	return err
 }
 
 func errRevoked(user string) error {

@@ -17,6 +17,7 @@ import (
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/parse"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/sequence"
 	"shoal/internal/sql/settings"
@@ -55,13 +56,11 @@ type execution struct {
 	timeout time.Duration
 	// awaitFetch is set for a query that is opened, until its first fetch.
 	awaitFetch func(struct{}) bool
-	// role has all the rights that the statement has needed, and plants the limits with which it began.
-	role   catalog.Role
-	plants catalog.Plants
+	used
 	// audited has its entries in the audit log.
 	audited []audit.Entry
-	// overwrites says that it may correct readings, as a program may do with every write.
-	overwrites bool
+	// routine is the action of a change that a program may make with every write, of which the log keeps only some.
+	routine audit.Action
 
 	snapshot backend.Snapshot
 	// catalog includes the transaction's own changes.
@@ -291,7 +290,8 @@ func (x *execution) takeOwnTime(s *statement) bool {
 }
 
 func (x *execution) replan(p *Prepared) error {
-	if p.statement != nil && p.statement.fits(x.catalog) {
+	p.source.Path = x.SearchPath()
+	if p.statement != nil && p.statement.path == p.source.Path && p.statement.fits(x.catalog) {
 		return nil
 	}
 	declared := p.declared
@@ -349,7 +349,7 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	}
 	x.first = x.first || !x.session.transaction.queried
 	x.session.join(x.snapshot, s.readsTime)
-	if err := x.authorize(s.role); err != nil {
+	if err := x.authorizeWith(s.role, s.smallReads); err != nil {
 		return "", err
 	}
 	if s.usesTables && x.snapshot.Catalog != nil {
@@ -461,6 +461,9 @@ func (x *execution) Sleep(d time.Duration) error {
 func (x *execution) visibleSettings() *settings.Values {
 	return cmp.Or(x.heldSettings, x.session.settings.current)
 }
+
+// SearchPath implements builtin.Session.
+func (x *execution) SearchPath() pgcatalog.SearchPath { return x.visibleSettings().Path }
 
 // Settings implements builtin.Session.
 func (x *execution) Settings() iter.Seq2[string, string] {

@@ -62,7 +62,7 @@ func (x *execution) runGuessed(p *Prepared, args []types.Value) (tag string, err
 		err = cmp.Or(x.confirm(), err)
 	}
 	if errors.Is(err, backend.ErrWrongGuess) {
-		x.snapshot, x.unsentColumns, x.role, x.plants = backend.Snapshot{}, nil, 0, nil
+		x.snapshot, x.unsentColumns, x.used = backend.Snapshot{}, nil, used{}
 		t.started, t.queried, t.named = started, queried, named
 	}
 	return tag, err

@@ -14,7 +14,7 @@ func TestHabitsFromOtherStoresAreToldWhatToDo(t *testing.T) {
 		"SELECT round(avg(value), 2) FROM readings":        {"42883", "::numeric"},
 		"SELECT median(value) FROM readings":               {"42883", "percentile_cont"},
 		"SELECT create_hypertable('readings', 'ts')":       {"0A000", "LIKE readings"},
-		"GRANT SELECT ON readings TO grafana":              {"0A000", "GRANT write"},
+		"GRANT INSERT ON readings TO grafana":              {"0A000", "GRANT write"},
 		"CREATE INDEX ON readings (ts)":                    {"0A000", "without one"},
 		"CREATE EXTENSION timescaledb":                     {"0A000", "built in"},
 		"CREATE MATERIALIZED VIEW hourly AS SELECT 1":      {"0A000", "MATERIALIZED VIEW"},

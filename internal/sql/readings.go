@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/sql/audit"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/load"
 	"shoal/internal/values/catalog"
@@ -50,9 +51,11 @@ func (x *execution) finishLoad(l *load.Loader, failure error, noun string) (reje
 }
 
 func (c *change) insertReadings(x *execution) error {
-	x.overwrites = c.OnConflict == bind.DoUpdate
+	if c.OnConflict == bind.DoUpdate {
+		x.routine = audit.Correction
+	}
 	source := &load.Source{Texts: [...]string{x.source.Text, x.executeText}, Parameters: x.parameters, Rounded: x.session.rounded}
-	l := x.newLoader(c.Table, load.Config{Source: source, RepeatsAllowed: c.OnConflict == bind.DoNothing, Overwrites: x.overwrites})
+	l := x.newLoader(c.Table, load.Config{Source: source, RepeatsAllowed: c.OnConflict == bind.DoNothing, Overwrites: c.OnConflict == bind.DoUpdate})
 	var returning [][]types.Value
 	err := c.propose(x, func(rows [][]types.Value) error {
 		for _, row := range rows {

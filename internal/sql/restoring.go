@@ -52,3 +52,6 @@ func (x *execution) checkRestored(s *statement) error {
 	}
 	return nil
 }
+
+// InRestore implements system.Session.
+func (x *execution) InRestore() bool { return x.session.restores }

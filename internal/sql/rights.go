@@ -1,8 +1,10 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/auth"
 	"shoal/internal/sql/bind"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -27,10 +30,19 @@ type rights struct {
 	in     *catalog.Catalog
 	role   catalog.Role
 	plants catalog.Plants
+	who    catalog.Grantee
+}
+
+// used has all the rights that a statement has needed, and the limits with which it began.
+type used struct {
+	role       catalog.Role
+	smallReads []catalog.SmallRead
+	plants     catalog.Plants
 }
 
 func (s *Session) rightsIn(c *catalog.Catalog) rights {
-	return rights{c, s.role(c), c.PlantsOf(s.user, s.isToken)}
+	who, _ := c.Grantee(s.user, s.isToken)
+	return rights{c, s.role(c), c.PlantsOf(s.user, s.isToken), who}
 }
 
 // mayMissRevocation reports whether the statement's snapshot is an old one, or it needs a right and has no snapshot.
@@ -39,6 +51,15 @@ func (x *execution) mayMissRevocation(s *statement) bool {
 		return s.needs == bind.NeedsNothing && s.role != catalog.AnyRole
 	}
 	return x.session.transaction.snapshot.Catalog != nil
+}
+
+// authorizeWith is authorize for a plan that is about to run.
+func (x *execution) authorizeWith(needed catalog.Role, reads []catalog.SmallRead) error {
+	if len(reads) > 0 {
+		// The plans before it, such as those of an INSERT's earlier rows, have been run.
+		x.smallReads = reads
+	}
+	return x.authorize(needed)
 }
 
 // authorize checks the session's rights in the newest catalog at hand.
@@ -53,7 +74,7 @@ func (x *execution) authorize(needed catalog.Role) error {
 	if s.rights.in != newest || s.rights.role == 0 {
 		s.rights = s.rightsIn(newest)
 	}
-	if err := s.rights.allow(s.user, needed); err != nil {
+	if err := cmp.Or(s.rights.allow(s.user, needed), s.rights.allowReads(x.smallReads)); err != nil {
 		return err
 	}
 	if plants := s.rights.plants; x.role == 0 {
@@ -77,8 +98,19 @@ func (r rights) allow(user string, needed catalog.Role) error {
 		return sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this needs the role %s, and %q has the role %s", needed, user, role)
 	case needed.Has(catalog.EveryPlant) && r.plants != nil:
 		err := sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this concerns every plant, and %q is limited to some", user)
-		err.Hint = "Such a user cannot truncate, change a small table, read one that has a column plant, or read the views of shoal that name plants."
+		err.Hint = "Such a user cannot truncate, change a small table, or read the views of shoal that name plants."
 		return err
+	}
+	return nil
+}
+
+func (r rights) allowReads(reads []catalog.SmallRead) error {
+	for i := 0; i < len(reads) && r.plants != nil; i++ {
+		if read := reads[i]; !r.in.Grants(read, r.who) {
+			err := sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied for table %s: it has no device key, and %q is limited to some plants", read.Table.Name, r.who.Name)
+			err.Hint = fmt.Sprintf("GRANT SELECT ON %s TO %s would show them all its rows.", pgcatalog.QuoteIdentifier(read.Table.Name), pgcatalog.QuoteIdentifier(r.who.Name))
+			return err
+		}
 	}
 	return nil
 }

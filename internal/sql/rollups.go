@@ -23,7 +23,10 @@ func (p *planner) planRefresh(node *pg.RefreshMatViewStmt) error {
 	if node.SkipData {
 		return sqlstate.NotSupported("emptying a roll-up with REFRESH ... WITH NO DATA")
 	}
-	name := pgcatalog.QuoteIdentifier(cmp.Or(node.Relation.Schemaname, pgcatalog.PublicSchema)) + "." + pgcatalog.QuoteIdentifier(node.Relation.Relname)
+	if missing := bind.FindPublic(p.catalog, p.path, node.Relation); missing != nil {
+		return missing
+	}
+	name := pgcatalog.QuoteIdentifier(node.Relation.Relname)
 	p.role, p.needs = catalog.AdminRole, bind.NeedsData
 	p.run = func(x *execution) (string, error) {
 		_, err := system.FindRollup(x.catalog, name)

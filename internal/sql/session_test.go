@@ -339,7 +339,7 @@ func TestObservationsTellWritesFromQueries(t *testing.T) {
 
 func TestStartupParametersAreReported(t *testing.T) {
 	c := sqltest.New(t)
-	session, err := c.Engine.NewSession(sqltest.Admin, map[string]string{"database": "x", "TimeZone": "Asia/Tokyo", "options": `-c application_name=my\ app`})
+	session, err := c.Engine.NewSession(sqltest.Admin, map[string]string{"database": "shoal", "TimeZone": "Asia/Tokyo", "options": `-c application_name=my\ app`})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/parse"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
@@ -21,10 +22,11 @@ import (
 // statement is what is known of a text before it runs. It is immutable once built.
 type statement struct {
 	// The statement is right for texts of its shape whose literals fit, with these
-	// declared parameter types, under this version of the catalog. If it has dependencies, it
+	// declared parameter types and this path, under this version of the catalog. If it has dependencies, it
 	// is also right under any other that agrees on those.
 	literals     bind.Literals
 	declared     []types.Type
+	path         pgcatalog.SearchPath
 	version      uint64
 	dependencies *dependencies
 	// reads has the relations that any of its queries names.
@@ -34,8 +36,9 @@ type statement struct {
 	// usesTables is set if it reads or changes a stored one.
 	usesTables bool
 	// columns is nil if there is no result.
-	columns []Column
-	role    catalog.Role
+	columns    []Column
+	role       catalog.Role
+	smallReads []catalog.SmallRead
 	// audited is empty unless each run starts with an entry in the audit log. Definitions and functions make their own.
 	audited audit.Action
 	needs   bind.Needs
@@ -73,7 +76,7 @@ func (e *Engine) statement(effort *plan.Effort, c *catalog.Catalog, source *pars
 	}
 	p := &planner{effort: effort, catalog: c, source: source, varied: e.cache.varied(source.Shape), statement: &statement{
 		literals: bind.PinAll(source.Literals), declared: slices.Clone(declared), parameters: slices.Clone(declared),
-		version: c.Version, role: catalog.AnyRole, shape: observedShape(source),
+		path: source.Path, version: c.Version, role: catalog.AnyRole, shape: observedShape(source),
 	}}
 	if err := p.plan(tree); err != nil {
 		return nil, err
@@ -166,7 +169,10 @@ func (p *planner) plan(tree *pg.Node) error {
 	default:
 		if define.Tag(tree) == "" {
 			query, err := p.planQuery(tree)
-			p.dependencies = newDependencies(p.catalog, p.relations)
+			// On another path, a new table could hide something that the query names.
+			if p.path == (pgcatalog.SearchPath{}) {
+				p.dependencies = newDependencies(p.catalog, p.relations)
+			}
 			p.isQuery = p.change == nil
 			p.onlyReads = err == nil && p.change == nil && !p.role.Writes() && len(query.tables) > 0 && !query.virtual && !p.hasEffects
 			return err
@@ -192,6 +198,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 		return nil, err
 	}
 	p.literals, p.parameters, p.role, p.needs = bound.Literals, bound.Parameters, bound.Role, bound.Needs
+	p.smallReads = append(p.smallReads, bound.SmallReads...)
 	p.relations, p.holdsQuery, p.reads = bound.Relations, true, append(p.reads, bound.Relations...)
 	if c := bound.Change; c != nil && c.Kind == bind.Delete && c.Table.Kind == catalog.SeriesTable {
 		p.audited = audit.Correction

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"maps"
 
+	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/sql/audit"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/define"
-	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -62,7 +62,9 @@ func (p *planner) newTruncation(names []*pg.Node, restarts bool) (*truncation, e
 	for _, item := range names {
 		name := item.GetRangeVar()
 		table := p.catalog.Tables[name.Relname]
-		if table == nil || cmp.Or(name.Schemaname, pgcatalog.PublicSchema) != pgcatalog.PublicSchema {
+		if missing := bind.FindPublic(p.catalog, p.path, name); missing != nil && missing.Code != pgerrcode.UndefinedTable {
+			return nil, missing
+		} else if missing != nil || table == nil {
 			// The binder says what is wrong with the name.
 			_, err := p.planQuery(&pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: &pg.DeleteStmt{Relation: name}}})
 			return nil, cmp.Or[error](err, sqlstate.NotSupported("truncating or locking %q", name.Relname))

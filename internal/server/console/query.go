@@ -70,7 +70,8 @@ func (c *Console) Query(ctx context.Context, checked *catalog.Catalog, current b
 	case caller.Token:
 		sink.session, err = c.Engine.NewTokenSession(checked, caller.Name)
 	case current:
-		sink.session, err = c.Engine.NewUserSession(checked, caller.Name, nil)
+		// The pages' own queries rely on these, whatever the user's defaults are.
+		sink.session, err = c.Engine.NewUserSession(checked, caller.Name, map[string]string{"timezone": "UTC", "search_path": `"$user", public`})
 	default:
 		sink.session, err = c.Engine.NewUnconfirmedSession(checked, caller.Name, nil)
 	}

@@ -91,6 +91,7 @@ func startPlants(t *testing.T) (cluster *nodetest.Cluster, admin, contractor *pg
 		{`CREATE VIEW both_plants AS SELECT * FROM readings WHERE plant IN ('p1', 'p2'); CREATE TABLE sites (name text PRIMARY KEY); CREATE TABLE notes (id serial PRIMARY KEY, plant text)`, ""},
 		{`INSERT INTO sites VALUES ('p1'), ('p2'); SELECT shoal.split('p2') > 0`, "t"},
 		{`CREATE USER contractor PASSWORD 'secret' IN ROLE write; SELECT shoal.limit_to_plants('contractor', ARRAY['p3', 'p1'])`, "t"},
+		{"GRANT SELECT ON sites TO contractor", ""},
 	}...)
 	return cluster, admin, logIn(t, cluster, "contractor")
 }

@@ -138,8 +138,8 @@ func TestInfluxClients(t *testing.T) {
 		t.Errorf("CREATE DATABASE: %v", got)
 	}
 	for path, authorization := range map[string]string{
-		"/write?db=telegraf&rp=autogen": basic(admin.User, admin.Password),
-		"/api/v2/write?bucket=b&org=o":  "Token " + admin.Token,
+		"/write?db=telegraf&rp=autogen":       basic(admin.User, admin.Password),
+		"/api/v2/write?bucket=telegraf&org=o": "Token " + admin.Token,
 	} {
 		if got := send(t, "POST", url+path, zipped(opcua), "Authorization", authorization, "Content-Encoding", "gzip"); got.status != 204 {
 			t.Errorf("%s: %v", path, got)
@@ -152,7 +152,7 @@ func TestInfluxClients(t *testing.T) {
 		t.Errorf("ping: %v", err)
 	}
 	names := map[string]string{"plant": "p", "line": "l", "device": "pump 1,a"}
-	writer := influx.WriteAPIBlocking("org", "bucket")
+	writer := influx.WriteAPIBlocking("org", "telegraf")
 	if err := writer.WritePoint(t.Context(), influxdb2.NewPoint("readings", names, map[string]any{"on": true, "rpm": 1500}, time.Now())); err != nil {
 		t.Error(err)
 	}

@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -150,4 +151,22 @@ func TestACursorsCallIsAuditedUnderItsOwnText(t *testing.T) {
 		t.Fatal("an absent token was dropped")
 	}
 	expect(t, admin, [2]string{changesAudited, "user " + declare + " 42704"})
+}
+
+func TestADeleteOfRowsIsInTheAuditLog(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	admin := cluster.Connect(0)
+	queryText(t, admin, "INSERT INTO work_orders SELECT 'p', 'l', 'd', n FROM generate_series(1, 1000) n")
+	queryText(t, admin, "DELETE FROM work_orders WHERE id < 0")
+	for id := range 30 {
+		queryText(t, admin, fmt.Sprint("DELETE FROM work_orders WHERE id = ", id+1))
+	}
+	queryText(t, admin, "DELETE FROM work_orders WHERE id > 500")
+	queryText(t, admin, "BEGIN; DELETE FROM work_orders; COMMIT")
+	expect(t, admin, [][2]string{{
+		"SELECT action, statement FROM shoal.audit_log WHERE action = 'commit' OR statement LIKE '/*%' ORDER BY at",
+		"delete /* 500 rows */ DELETE FROM work_orders WHERE id > 500; delete /* 470 rows */ DELETE FROM work_orders; commit ",
+	}}...)
+	cluster.Await(0, "10", "SELECT count(*) FROM shoal.audit_log WHERE action = 'delete' AND statement LIKE 'DELETE % id = %'")
+	expect(t, admin, [][2]string{{"SELECT count(*) FROM shoal.audit_log WHERE action = 'delete'", "12"}}...)
 }

@@ -164,6 +164,11 @@ func (a *api) write(w http.ResponseWriter, r *http.Request, p *post) *statusErro
 	if p.Precision, err = lineproto.ParsePrecision(query.Get("precision")); err != nil {
 		return &statusError{http.StatusBadRequest, err}
 	}
+	if name := bucketOf(r, query); !p.from.Snapshot.Catalog.TakesBucket(name) {
+		if failed := a.admitBucket(r.Context(), p, name); failed != nil {
+			return failed
+		}
+	}
 	defer p.body.memory.Release()
 	// Posts have a share of the cores apart from the same user's queries.
 	p.task.Reset(r.Context(), a.CPU, p.from.Name+"\x00posts", 0)

@@ -314,7 +314,7 @@ func (n *Node) startServers(hubs *hubChooser) error {
 	go n.sqlServer.Serve(ports.sql)
 
 	n.httpServer = httpapi.NewServer(httpapi.Config{
-		Cluster: n.identity.Cluster, Node: n.ID(), Reader: n.router, Saver: &ingest.Saver{Writer: n.router, Record: n.recordNow, TableWait: n.config.TableWait}, Schema: n.meta, Monitor: n.monitor, Log: n.log, Audit: &n.audit,
+		Cluster: n.identity.Cluster, Node: n.ID(), Reader: n.router, Saver: &ingest.Saver{Writer: n.router, Record: n.recordNow, TableWait: n.config.TableWait}, Schema: timelySchema{n.meta, n.router, n.sign}, Monitor: n.monitor, Log: n.log, Audit: &n.audit,
 		CPU: n.config.scheduler, Memory: n.config.memory, Spools: n.spools(), AwaitTurn: n.router.AwaitTurn, Closed: n.migration.Pending, Ready: n.Ready, Around: ports.around,
 		Console: &console.Console{Node: n.ID(), Engine: n.engine, Admin: ownAdmin{n.balancer, n}, Observer: n.balancer, Schema: n.meta},
 	})

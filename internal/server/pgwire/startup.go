@@ -13,6 +13,7 @@ import (
 
 	"shoal/internal/sql/audit"
 	"shoal/internal/sql/auth"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -62,7 +63,7 @@ func (c *connection) startUp() error {
 		return err
 	}
 	c.session.Attach(c, c.raw.RemoteAddr().String())
-	c.audit(audit.Login, user)
+	c.audit(audit.Login, user, startup.Parameters["database"])
 	c.raw.Job.User, c.raw.LoggingIn = user, false
 	c.raw.Waiter, c.in.held, c.portalMemory = c, c.session.Reserve(memory.Statements), c.session.Reserve(memory.Statements)
 	c.send(&pgproto3.BackendKeyData{ProcessID: c.session.ProcessID(), SecretKey: c.session.CancelKey()})
@@ -138,13 +139,18 @@ func (c *connection) authenticate(name string) (*catalog.Catalog, bool, error) {
 	}
 	if c.broken == nil {
 		c.server.config.Log.Warn("a login failed", "user", auth.WithoutLikelySecrets(name[:min(len(name), maxLoggedName)]), "client", c.raw.RemoteAddr())
-		c.audit(audit.LoginFailed, name)
+		c.audit(audit.LoginFailed, name, "")
 	}
 	return nil, false, refusal
 }
 
-func (c *connection) audit(action audit.Action, user string) {
-	c.server.config.Audit.Attempt(audit.Entry{Action: action, Name: user, Client: c.raw.RemoteAddr().String(), Text: "SQL"})
+// audit notes an unusual name of the database, so that an admin can find who still needs it.
+func (c *connection) audit(action audit.Action, user, database string) {
+	text := "SQL"
+	if database != "" && database != user && !pgcatalog.IsDatabase(database) {
+		text += ", database " + database
+	}
+	c.server.config.Audit.Attempt(audit.Entry{Action: action, Name: user, Client: c.raw.RemoteAddr().String(), Text: text})
 }
 
 // converse runs SCRAM up to its last message, which it returns if the client has proved its password.

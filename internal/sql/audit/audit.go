@@ -33,6 +33,8 @@ const (
 	Setting    Action = "setting"
 	Definition Action = "definition"
 	Truncate   Action = "truncate"
+	// Delete removes rows.
+	Delete Action = "delete"
 	// Correction deletes, backfills or frees readings.
 	Correction Action = "correction"
 	// Cluster moves ranges or nodes by hand.

@@ -6,7 +6,7 @@
 // parameter. Every other literal is pinned. A Statement is right for any text of
 // the same shape that Literals.Fit accepts, and for no other.
 //
-// Binding depends on nothing but the text, the declared parameter types and the
+// Binding depends on nothing but the text, its search path, the declared parameter types and the
 // catalog. Its results are immutable, and any goroutine may use them.
 package bind
 
@@ -53,6 +53,8 @@ type Statement struct {
 	// Role is the weakest that may run the statement.
 	Role  catalog.Role
 	Needs Needs
+	// SmallReads are what someone who is limited to plants needs grants for.
+	SmallReads []catalog.SmallRead
 	// ReadsTime is set if the result may depend on the present time.
 	ReadsTime bool
 	// Relations names the tables and views that the statement itself names.

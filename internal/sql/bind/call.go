@@ -8,9 +8,7 @@ import (
 
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/parse"
-	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
-	"shoal/internal/sql/system"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
 )
@@ -19,9 +17,8 @@ func (b *binder) functionCall(node *pg.FuncCall, s *scope) plan.Expr {
 	at, name := node.Location, lastName(node.Funcname)
 	aggregate, isAggregate := plan.LookupAggregate(name)
 	_, isWindow := plan.LookupWindow(name)
-	switch names := parse.Names(node.Funcname); {
-	case len(names) > 1 && !isSchema(names[len(names)-2]):
-		b.fail(at, pgerrcode.InvalidSchemaName, "schema %q does not exist", names[len(names)-2])
+	b.functionSchema(at, parse.Names(node.Funcname))
+	switch {
 	case node.FuncVariadic:
 		b.refuse(at, "VARIADIC")
 	case node.Over != nil && (isAggregate || isWindow):
@@ -69,26 +66,9 @@ func (b *binder) functionCall(node *pg.FuncCall, s *scope) plan.Expr {
 // resolveCall binds the arguments of a scalar or set-returning function, and finds it.
 func (b *binder) resolveCall(node *pg.FuncCall, s *scope) (*builtin.Function, []plan.Expr) {
 	at, names := node.Location, parse.Names(node.Funcname)
-	name, schema := names[len(names)-1], pgcatalog.SystemSchema
-	if len(names) > 1 {
-		schema = names[len(names)-2]
-	}
-	setsBefore := len(s.level.sets)
+	name, setsBefore := names[len(names)-1], len(s.level.sets)
 	args, argNames := b.arguments(node, s)
-	var f *builtin.Function
-	var err error
-	switch {
-	case schema == system.Schema:
-		f, err = system.ResolveFunction(name, typesOf(args), argNames)
-		b.require(system.FunctionRole(name), NeedsData)
-	case isSchema(schema) && system.IsPolicy(name):
-		f, err = system.ResolvePolicy(name, typesOf(args), argNames)
-		b.require(catalog.AdminRole, NeedsData)
-	case isSchema(schema):
-		f, err = builtin.Resolve(name, typesOf(args), argNames...)
-	default:
-		b.fail(at, pgerrcode.InvalidSchemaName, "schema %q does not exist", schema)
-	}
+	f, err := b.findFunction(at, names, typesOf(args), argNames)
 	// A call of a type's name is a cast.
 	if wanted, isType := types.Named(name); err != nil && isType && len(args) == 1 && wanted != types.Unknown {
 		if args[0].ResultType() == types.Unknown && wanted.Category() == types.DateTimeCategory {

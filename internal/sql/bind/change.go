@@ -77,9 +77,10 @@ const defaultClause = "DEFAULT expressions"
 
 // target returns the table that a statement changes, or only adds to.
 func (b *binder) target(node *pg.RangeVar, onlyAdds bool) *catalog.Table {
-	public := node.Schemaname == "" || node.Schemaname == pgcatalog.PublicSchema
+	schema := b.relationSchema(node)
+	public := schema == pgcatalog.PublicSchema
 	switch {
-	case pgcatalog.Lookup(node.Schemaname, node.Relname) != nil, node.Schemaname == system.Schema && system.LookupView(node.Relname) != nil:
+	case pgcatalog.Lookup(schema, node.Relname) != nil, system.Holds(schema, node.Relname) && system.LookupView(node.Relname) != nil:
 		b.refuse(node.Location, "changing the system table %q", node.Relname)
 	case public && b.catalog.Views[node.Relname] != nil:
 		b.refuse(node.Location, "changing the view %q", node.Relname)

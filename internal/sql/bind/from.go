@@ -102,10 +102,10 @@ func (b *binder) newSource(r relation, name string, alias *pg.Alias, l *level) s
 }
 
 func (b *binder) namedRelation(node *pg.RangeVar, s *scope) relation {
-	schema, name := node.Schemaname, node.Relname
-	if c := s.cte(name); c != nil && schema == "" {
+	if c := s.cte(node.Relname); c != nil && node.Schemaname == "" {
 		return b.useCTE(c)
 	}
+	schema, name := b.relationSchema(node), node.Relname
 	if view := system.LookupView(name); view != nil && system.Holds(schema, name) {
 		b.require(view.Role, NeedsNothing)
 		if !view.NamesNoPlant {
@@ -122,7 +122,7 @@ func (b *binder) namedRelation(node *pg.RangeVar, s *scope) relation {
 	}
 	var r relation
 	switch table, view := b.catalog.Tables[name], b.catalog.Views[name]; {
-	case schema != "" && schema != pgcatalog.PublicSchema || table == nil && view == nil:
+	case schema != pgcatalog.PublicSchema || table == nil && view == nil:
 		b.failUndefinedTable(node)
 	case table != nil:
 		r = b.scan(table)
@@ -144,17 +144,14 @@ func (b *binder) namedRelation(node *pg.RangeVar, s *scope) relation {
 }
 
 func (b *binder) failUndefinedTable(node *pg.RangeVar) {
-	name := node.Relname
-	if node.Schemaname != "" {
-		name = node.Schemaname + "." + name
-	}
+	name := writtenName(node)
 	if strings.HasPrefix(strings.TrimPrefix(name, pgcatalog.SystemSchema+"."), "pg_") {
 		b.refuse(node.Location, "the system table %q", name)
 	}
 	if b.catalog != nil && b.catalog.SequenceOwner(node.Relname) != nil {
 		b.refuse(node.Location, "using the sequence %q as a table", node.Relname)
 	}
-	b.fail(node.Location, pgerrcode.UndefinedTable, "relation %q does not exist", name)
+	b.check(node.Location, errUndefinedTable(b.catalog, node))
 }
 
 func (b *binder) newColumns(definitions []catalog.Column) []plan.Column {
@@ -178,6 +175,10 @@ func (b *binder) virtual(schema, name string, definitions []catalog.Column) rela
 
 func (b *binder) scan(table *catalog.Table) relation {
 	b.require(b.catalog.RoleFor(catalog.Select, table), NeedsData)
+	if table.Kind == catalog.GlobalTable && b.catalog != nil {
+		through := plan.Map(b.views, func(name string) *catalog.View { return b.catalog.Views[name] })
+		b.statement.SmallReads = append(b.statement.SmallReads, catalog.SmallRead{Table: table, Through: through})
+	}
 	node := &plan.Scan{Table: table, Columns: b.newColumns(table.Columns)}
 	key := plan.Map(table.PrimaryKey, func(position int) plan.Column { return node.Columns[position] })
 	// Line protocol ignores the modifiers of a table of readings and of its companions. The engine's own queries have no catalog.

@@ -4,14 +4,7 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-
-	"shoal/internal/sql/pgcatalog"
-	"shoal/internal/sql/system"
 )
-
-func isSchema(name string) bool {
-	return name == pgcatalog.PublicSchema || name == pgcatalog.SystemSchema || name == pgcatalog.InformationSchema || name == system.Schema
-}
 
 func lastName(parts []*pg.Node) string { return parts[len(parts)-1].GetString_().GetSval() }
 

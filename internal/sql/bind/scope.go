@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/sql/parse"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/types"
 )
@@ -209,9 +210,10 @@ func (b *binder) findItem(node *pg.ColumnRef, s *scope) item {
 	if len(names) > 4 {
 		b.fail(node.Location, pgerrcode.SyntaxError, "improper qualified name (too many dotted names): %s", strings.Join(names, "."))
 	}
+	b.checkDatabase(node.Location, names[:len(names)-1]...)
 	name := names[len(names)-2]
 	found, ok := s.item(name)
-	if !ok || len(names) > 2 && !isSchema(names[len(names)-3]) {
+	if !ok || len(names) > 2 && !pgcatalog.IsSchema(names[len(names)-3]) {
 		b.fail(node.Location, pgerrcode.UndefinedTable, "missing FROM-clause entry for table %q", name)
 	}
 	return found

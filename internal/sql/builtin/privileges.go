@@ -4,35 +4,48 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
 
 // hasPrivilege is for a schema or a database, which a role treats all alike.
 func hasPrivilege(env *Env, _ types.Value, privileges string) (bool, error) {
-	return hasAnyPrivilege(env, nil, privileges), nil
+	return hasAnyPrivilege(env.Session.Catalog(), env.Session.User(), "", privileges)
 }
 
 func hasTablePrivilege(env *Env, relation types.Value, privileges string) (bool, error) {
+	return userHasTablePrivilege(env, env.Session.User(), relation, privileges)
+}
+
+func userHasTablePrivilege(env *Env, user string, relation types.Value, privileges string) (bool, error) {
 	if relation.Kind() == types.KindInt {
 		relation = types.NewText(env.catalogObjects().Name(types.Regclass, relation.Int()))
 	}
-	return hasAnyPrivilege(env, pgcatalog.FindTable(env.Session.Catalog(), relation.Text()), privileges), nil
+	c := env.Session.Catalog()
+	return hasAnyPrivilege(c, user, pgcatalog.FindRelation(c, relation.Text()), privileges)
 }
 
-// hasAnyPrivilege takes nil for anything but a table.
-func hasAnyPrivilege(env *Env, table *catalog.Table, privileges string) bool {
-	c := env.Session.Catalog()
-	user := c.Users[env.Session.User()]
-	return user != nil && slices.ContainsFunc(splitList(upper(privileges)), func(written string) bool {
+// hasAnyPrivilege takes the empty name for anything but a table or a view. A user comes before a token of the same name.
+func hasAnyPrivilege(c *catalog.Catalog, account, relation, privileges string) (bool, error) {
+	named := c.Grantees(account)
+	if named == nil {
+		return false, sqlstate.Errorf(pgerrcode.UndefinedObject, "role %q does not exist", account)
+	}
+	role, plants := c.RightsOf(named[0])
+	return slices.ContainsFunc(splitList(strings.ToUpper(privileges)), func(written string) bool {
 		needed := catalog.AdminRole
 		switch privilege := catalog.Privilege(strings.TrimSpace(written)); {
-		case table != nil:
-			needed = c.RoleFor(privilege, table)
+		case privilege == catalog.Select && plants != nil && c.NeedsGrant(relation, named[0]):
+			return false
+		case c.Tables[relation] != nil:
+			needed = c.RoleFor(privilege, c.Tables[relation])
 		case privilege == catalog.Select, privilege == "USAGE", privilege == "CONNECT":
 			needed = catalog.ReadRole
 		}
-		return user.Role.Has(needed&^catalog.EveryPlant) && (user.Plants == nil || !needed.Has(catalog.EveryPlant))
-	})
+		return role.Has(needed&^catalog.EveryPlant) && (plants == nil || !needed.Has(catalog.EveryPlant))
+	}), nil
 }

@@ -39,13 +39,18 @@ func sessionFunctions() []*definition {
 	database := constant("current_database() name", types.NewText(pgcatalog.Database))
 	return []*definition{
 		user, user.alias("session_user"), user.alias("current_role"), user.alias("user"), database, database.alias("current_catalog"),
-		constant("current_schema() name", types.NewText(pgcatalog.PublicSchema)),
-		pure1("current_schemas(bool) _name", func(withImplicit bool) types.Value {
-			if withImplicit {
-				return types.NewTextArray([]string{pgcatalog.SystemSchema, pgcatalog.PublicSchema})
+		env0("current_schema() name", func(env *Env) types.Value {
+			if listed := env.Session.SearchPath().Listed(); len(listed) > 0 {
+				return types.NewText(listed[0])
 			}
-			return types.NewTextArray([]string{pgcatalog.PublicSchema})
-		}),
+			return types.Null()
+		}).needingSession(Stable),
+		env1("current_schemas(bool) _name", func(env *Env, withImplicit bool) (types.Value, error) {
+			if withImplicit {
+				return types.NewTextArray(env.Session.SearchPath().Searched()), nil
+			}
+			return types.NewTextArray(env.Session.SearchPath().Listed()), nil
+		}).needingSession(Stable),
 		env0("version() text", func(env *Env) string {
 			version, _ := env.Session.Setting("server_version")
 			return fmt.Sprintf("PostgreSQL %s, served by Shoal on %s-%s", version, runtime.GOARCH, runtime.GOOS)
@@ -119,7 +124,7 @@ func prettySize(size int64) string {
 
 // catalogObjects returns the objects of the session's catalog.
 func (e *Env) catalogObjects() *pgcatalog.Objects {
-	if !e.objects.Describes(e.Session.Catalog()) {
+	if !e.objects.Describes(e.Session) {
 		e.objects = pgcatalog.NewObjects(e.Session)
 	}
 	return e.objects
@@ -197,6 +202,7 @@ func catalogFunctions() []*definition {
 	for _, object := range []string{"text", "oid"} {
 		signature := "_privilege(" + object + ", text) bool"
 		all = append(all, env2("has_table"+signature, hasTablePrivilege).needingSession(Stable),
+			env3("has_table_privilege(name, "+object+", text) bool", userHasTablePrivilege).needingSession(Stable),
 			env2("has_schema"+signature, hasPrivilege).needingSession(Stable), env2("has_database"+signature, hasPrivilege).needingSession(Stable))
 	}
 	return all

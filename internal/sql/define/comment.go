@@ -8,7 +8,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/sql/parse"
-	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -29,8 +28,8 @@ func (e *editor) comment(node *pg.CommentStmt) error {
 		names, column = names[:len(names)-1], names[len(names)-1]
 	}
 	name := names[len(names)-1]
-	if !e.exists(name) || len(names) > 1 && names[len(names)-2] != pgcatalog.PublicSchema {
-		return errNoRelation(strings.Join(names, "."))
+	if missing := e.missingDotted(names); missing != nil {
+		return missing
 	}
 	var comments *catalog.Comments
 	var columns []catalog.Column

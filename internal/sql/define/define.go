@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"shoal/internal/sql/bind"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
@@ -74,6 +75,11 @@ func Tag(tree *pg.Node) string {
 			return "GRANT ROLE"
 		}
 		return "REVOKE ROLE"
+	case *pg.Node_GrantStmt:
+		if node.GrantStmt.IsGrant {
+			return "GRANT"
+		}
+		return "REVOKE"
 	case *pg.Node_AlterSystemStmt:
 		return "ALTER SYSTEM"
 	}
@@ -112,11 +118,13 @@ func (s *Statement) Apply(c *catalog.Catalog) (notices []string, err error) {
 	case *pg.Node_AlterRoleStmt:
 		err = e.alterUser(node.AlterRoleStmt)
 	case *pg.Node_AlterRoleSetStmt:
-		err = e.alterUserTimeouts(node.AlterRoleSetStmt)
+		err = e.alterUserSettings(node.AlterRoleSetStmt)
 	case *pg.Node_DropRoleStmt:
 		err = e.dropUsers(node.DropRoleStmt)
 	case *pg.Node_GrantRoleStmt:
 		err = e.grant(node.GrantRoleStmt)
+	case *pg.Node_GrantStmt:
+		err = e.grantSelect(node.GrantStmt)
 	case *pg.Node_AlterSystemStmt:
 		err = e.alterSystem(node.AlterSystemStmt.Setstmt)
 	default:
@@ -165,12 +173,36 @@ func errExists(name string) *sqlstate.Error {
 	return sqlstate.Errorf(pgerrcode.DuplicateTable, "relation %q already exists", name)
 }
 
+// missing returns nil if a name stands for a table or a view, and else why it does not.
+func (e *editor) missing(node *pg.RangeVar) *sqlstate.Error {
+	return bind.FindPublic(e.catalog, e.Source.Path, node)
+}
+
+// missingDotted is missing for a name that the grammar gives as a list.
+func (e *editor) missingDotted(names []string) *sqlstate.Error {
+	if err := pgcatalog.CheckDatabase(names...); err != nil {
+		return err
+	}
+	node := &pg.RangeVar{Relname: names[len(names)-1]}
+	if len(names) > 1 {
+		node.Schemaname = names[len(names)-2]
+	}
+	return e.missing(node)
+}
+
 // checkNewRelation refuses a table or view that is not permanent and public.
-func checkNewRelation(node *pg.RangeVar) error {
-	switch {
-	case node.Relpersistence != "p":
+func (e *editor) checkNewRelation(node *pg.RangeVar) error {
+	if err := pgcatalog.CheckDatabase(node.Catalogname, node.Schemaname, node.Relname); err != nil {
+		return err
+	}
+	switch schema := cmp.Or(node.Schemaname, cmp.Or(e.Source.Path.Listed()...)); {
+	case node.Relpersistence != "p" || schema == "pg_temp":
 		return sqlstate.NotSupported("a temporary or unlogged relation")
-	case node.Schemaname != "" && node.Schemaname != pgcatalog.PublicSchema:
+	case schema == "":
+		return sqlstate.Errorf(pgerrcode.InvalidSchemaName, "no schema has been selected to create in")
+	case !pgcatalog.IsSchema(schema):
+		return pgcatalog.ErrNoSchema(schema)
+	case schema != pgcatalog.PublicSchema:
 		return sqlstate.NotSupported("a relation outside the schema public")
 	}
 	return nil

@@ -7,7 +7,6 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -19,10 +18,10 @@ func (e *editor) rename(node *pg.RenameStmt) error {
 	if kind != pg.ObjectType_OBJECT_TABLE && kind != pg.ObjectType_OBJECT_VIEW && kind != pg.ObjectType_OBJECT_COLUMN && kind != pg.ObjectType_OBJECT_MATVIEW {
 		return sqlstate.NotSupported("renaming a %s", words(kind, "OBJECT_"))
 	}
-	name, table := node.Relation.Relname, e.table(node.Relation)
-	switch {
-	case !e.exists(name) || cmp.Or(node.Relation.Schemaname, pgcatalog.PublicSchema) != pgcatalog.PublicSchema:
-		return e.skipIf(node.MissingOk, errNoRelation(name))
+	name, table := node.Relation.Relname, e.catalog.Tables[node.Relation.Relname]
+	switch missing := e.missing(node.Relation); {
+	case missing != nil:
+		return e.skipIf(node.MissingOk, missing)
 	case e.nounOf(name) == rollupNoun:
 		return e.renameRollup(e.catalog.FrozenTable(name), node)
 	case kind == pg.ObjectType_OBJECT_MATVIEW || node.RelationType == pg.ObjectType_OBJECT_MATVIEW:

@@ -11,7 +11,6 @@ import (
 
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/parse"
-	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -47,7 +46,7 @@ func isContinuous(item *pg.Node) bool {
 func (e *editor) createRollup(node *pg.CreateTableAsStmt) error {
 	into := node.Into
 	name := into.Rel.Relname
-	switch err := checkNewRelation(into.Rel); {
+	switch err := e.checkNewRelation(into.Rel); {
 	case err != nil:
 		return err
 	case !slices.ContainsFunc(into.Options, isContinuous):
@@ -106,9 +105,9 @@ func (e *editor) checkBucket(r *plan.Rollup) error {
 
 // frozenTable returns that of the roll-up that a statement names. It is nil, with no error, if that is missing and may be.
 func (e *editor) frozenTable(relation *pg.RangeVar, missingOK bool) (*catalog.Table, error) {
-	switch name := relation.Relname; {
-	case !e.exists(name) || cmp.Or(relation.Schemaname, pgcatalog.PublicSchema) != pgcatalog.PublicSchema:
-		return nil, e.skipIf(missingOK, errNoRelation(name))
+	switch name, missing := relation.Relname, e.missing(relation); {
+	case missing != nil:
+		return nil, e.skipIf(missingOK, missing)
 	case e.nounOf(name) != rollupNoun:
 		return nil, sqlstate.Errorf(pgerrcode.WrongObjectType, "%q is not a %s", name, rollupNoun)
 	}

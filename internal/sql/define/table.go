@@ -11,7 +11,6 @@ import (
 
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/parse"
-	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -34,7 +33,7 @@ type draft struct {
 }
 
 func (e *editor) createTable(node *pg.CreateStmt) error {
-	if err := checkNewRelation(node.Relation); err != nil {
+	if err := e.checkNewRelation(node.Relation); err != nil {
 		return err
 	}
 	if len(node.InhRelations) > 0 || node.Partspec != nil || node.OfTypename != nil || node.Tablespacename != "" || node.AccessMethod != "" {
@@ -151,9 +150,9 @@ func addColumn(table *catalog.Table, c catalog.Column) error {
 }
 
 func (e *editor) like(d *draft, node *pg.TableLikeClause) error {
-	model := e.table(node.Relation)
-	if model == nil {
-		return errNoRelation(node.Relation.Relname)
+	model, missing := e.table(node.Relation)
+	if missing != nil {
+		return missing
 	}
 	for _, c := range model.Columns {
 		if c.Hidden {
@@ -183,11 +182,14 @@ func (e *editor) like(d *draft, node *pg.TableLikeClause) error {
 	return d.setKey(key)
 }
 
-func (e *editor) table(node *pg.RangeVar) *catalog.Table {
-	if node.Schemaname != "" && node.Schemaname != pgcatalog.PublicSchema {
-		return nil
+func (e *editor) table(node *pg.RangeVar) (*catalog.Table, *sqlstate.Error) {
+	if missing := e.missing(node); missing != nil {
+		return nil, missing
 	}
-	return e.catalog.Tables[node.Relname]
+	if table := e.catalog.Tables[node.Relname]; table != nil {
+		return table, nil
+	}
+	return nil, errNoRelation(node.Relname)
 }
 
 func errNoRelation(name string) *sqlstate.Error {
@@ -276,9 +278,9 @@ func (e *editor) alterTable(node *pg.AlterTableStmt) error {
 	if node.Objtype != pg.ObjectType_OBJECT_TABLE {
 		return sqlstate.NotSupported("ALTER %s", words(node.Objtype, "OBJECT_"))
 	}
-	table := e.table(node.Relation)
-	if table == nil {
-		return e.skipIf(node.MissingOk, errNoRelation(node.Relation.Relname))
+	table, missing := e.table(node.Relation)
+	if missing != nil {
+		return e.skipIf(node.MissingOk, missing)
 	}
 	for _, item := range node.Cmds {
 		var err error

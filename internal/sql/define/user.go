@@ -112,8 +112,8 @@ func (e *editor) alterUser(node *pg.AlterRoleStmt) error {
 	return nil
 }
 
-// alterUserTimeouts takes ALTER USER ALL to mean the cluster.
-func (e *editor) alterUserTimeouts(node *pg.AlterRoleSetStmt) error {
+// alterUserSettings takes ALTER USER ALL to mean the cluster.
+func (e *editor) alterUserSettings(node *pg.AlterRoleSetStmt) error {
 	if node.Role == nil {
 		return settings.AlterTimeouts(&e.catalog.Settings.Timeouts, node.Setstmt)
 	}
@@ -121,7 +121,7 @@ func (e *editor) alterUserTimeouts(node *pg.AlterRoleSetStmt) error {
 	if missing != nil {
 		return missing
 	}
-	return settings.AlterTimeouts(&user.Timeouts, node.Setstmt)
+	return settings.AlterUser(e.catalog, user, node.Setstmt)
 }
 
 func (e *editor) dropUsers(node *pg.DropRoleStmt) error {

@@ -1,6 +1,7 @@
 package define
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -10,13 +11,12 @@ import (
 
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/parse"
-	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
 
 func (e *editor) createView(node *pg.ViewStmt) error {
-	if err := checkNewRelation(node.View); err != nil {
+	if err := e.checkNewRelation(node.View); err != nil {
 		return err
 	}
 	if node.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION {
@@ -45,7 +45,7 @@ func (e *editor) createView(node *pg.ViewStmt) error {
 	if !slices.EqualFunc(replaced.Columns, view.Columns[:min(len(view.Columns), len(replaced.Columns))], alike) {
 		return sqlstate.Errorf(pgerrcode.InvalidTableDefinition, "cannot drop, rename or change the type of a column of view %q", name)
 	}
-	view.ID, view.Comments, e.catalog.Views[name] = replaced.ID, replaced.Comments, view
+	view.ID, view.Comments, view.Readers, e.catalog.Views[name] = replaced.ID, replaced.Comments, replaced.Readers, view
 	return nil
 }
 
@@ -58,9 +58,12 @@ func (e *editor) drop(node *pg.DropStmt) error {
 	for _, object := range node.Objects {
 		names := parse.Names(object.GetList().Items)
 		name := names[len(names)-1]
-		switch {
-		case !e.exists(name) || len(names) > 1 && names[len(names)-2] != pgcatalog.PublicSchema:
-			if err := e.skipIf(node.MissingOk, sqlstate.Errorf(pgerrcode.UndefinedTable, "%s %q does not exist", noun, name)); err != nil {
+		switch missing := e.missingDotted(names); {
+		case missing != nil:
+			if missing.Code == pgerrcode.UndefinedTable {
+				missing.Message = fmt.Sprintf("%s %q does not exist", noun, name)
+			}
+			if err := e.skipIf(node.MissingOk, missing); err != nil {
 				return err
 			}
 		case noun != e.nounOf(name):

@@ -10,6 +10,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/system/cpu"
 )
 
@@ -24,6 +25,8 @@ type Statement struct {
 	Literals []Literal
 	// Parameters is the highest n of any $n.
 	Parameters int
+	// Path is where its names are looked up. Whoever plans the statement sets it, and scanning leaves it alone.
+	Path pgcatalog.SearchPath
 
 	pacer cpu.Pacer
 	// tokens is nil until an Excerpt needs them.

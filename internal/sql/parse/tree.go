@@ -27,7 +27,7 @@ func Describe(node *pg.Node) string {
 	name := strings.TrimSuffix(string(inner(node).Descriptor().Name()), "Stmt")
 	if spelled, ok := map[string]string{
 		"Index": "CREATE INDEX", "Createdb": "CREATE DATABASE", "Dropdb": "DROP DATABASE", "CreateSeq": "CREATE SEQUENCE",
-		"CreateTrig": "CREATE TRIGGER", "Rename": "ALTER ... RENAME", "Grant": "GRANT or REVOKE on an object",
+		"CreateTrig": "CREATE TRIGGER", "Rename": "ALTER ... RENAME",
 		"Vacuum": "VACUUM or ANALYZE", "RangeTableSample": "TABLESAMPLE", "GroupingFunc": "GROUPING",
 		"RowExpr": "a row constructor in this position", "Define": "CREATE of this kind of object",
 		"CheckPoint": "CHECKPOINT", "CreateTableAs": "CREATE TABLE AS or CREATE MATERIALIZED VIEW",
@@ -48,8 +48,6 @@ func Describe(node *pg.Node) string {
 func RefuseStatement(tree *pg.Node) *sqlstate.Error {
 	refusal := sqlstate.NotSupported("%s", Describe(tree))
 	switch tree.GetNode().(type) {
-	case *pg.Node_GrantStmt:
-		refusal.Hint = "Every user can read every table. For more, use GRANT write TO name or GRANT admin TO name."
 	case *pg.Node_IndexStmt:
 		refusal.Hint = "Conditions on plant, line, device, sensor and time narrow a read without one."
 	case *pg.Node_CreateExtensionStmt:

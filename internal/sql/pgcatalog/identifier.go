@@ -28,16 +28,21 @@ func QuoteIdentifier(name string) string {
 	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
 }
 
-// FindTable returns the table that a function's argument names, as it is stored or as SQL writes it, or nil.
-func FindTable(c *catalog.Catalog, name string) *catalog.Table {
-	if table := c.Tables[name]; table != nil {
-		return table
+// FindRelation returns the name in the schema public that a function's argument has, as it is stored or as SQL writes it, or "".
+func FindRelation(c *catalog.Catalog, name string) string {
+	if c.Tables[name] != nil || c.Views[name] != nil {
+		return name
 	}
 	names, ok := SplitIdentifier(name)
 	if !ok || len(names) > 2 || len(names) == 2 && names[0] != PublicSchema {
-		return nil
+		return ""
 	}
-	return c.Tables[names[len(names)-1]]
+	return names[len(names)-1]
+}
+
+// FindTable is FindRelation for a table. It returns nil for anything else.
+func FindTable(c *catalog.Catalog, name string) *catalog.Table {
+	return c.Tables[FindRelation(c, name)]
 }
 
 // maxNameBytes bounds a dotted name, as splitting one cannot be interrupted.

@@ -31,6 +31,8 @@ func informationTables() []*Table {
 		define(InformationSchema, "constraint_column_usage", tableNameColumns+constraintNameColumns+"column_name name", keyColumnRows),
 		define(InformationSchema, "referential_constraints", constraintNameColumns+
 			"unique_constraint_schema name, unique_constraint_name name, update_rule varchar, delete_rule varchar", nil),
+		define(InformationSchema, "table_privileges", grantColumns, grantRows),
+		define(InformationSchema, "role_table_grants", grantColumns, grantRows),
 	}
 }
 

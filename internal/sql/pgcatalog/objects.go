@@ -54,6 +54,7 @@ type relation struct {
 	kind         relationKind
 	columns      []catalog.Column
 	comments     catalog.Comments
+	readers      catalog.Readers
 	// query defines a view.
 	query string
 	// index is a table's primary key, and table is what an index belongs to.
@@ -65,14 +66,17 @@ type relation struct {
 // Objects is the things in one catalog that have OIDs.
 type Objects struct {
 	catalog *catalog.Catalog
+	path    SearchPath
 	// relations is in the order of their OIDs.
 	relations []*relation
+	// named has them by schema and name.
+	named map[[2]string]*relation
 }
 
 // NewObjects numbers the objects of a session's current catalog.
 func NewObjects(session Session) *Objects {
 	c := session.Catalog()
-	o := &Objects{catalog: c}
+	o := &Objects{catalog: c, path: session.SearchPath()}
 	for name, columns := range session.ClusterViews() {
 		o.relations = append(o.relations, &relation{oid: hashedOID(name), schema: ClusterSchema, name: name, kind: viewKind, columns: columns})
 	}
@@ -87,9 +91,13 @@ func NewObjects(session Session) *Objects {
 		if c.FrozenTable(view.Name) != nil {
 			kind = rollupKind
 		}
-		o.relations = append(o.relations, &relation{oid: userOID(view.ID), schema: PublicSchema, name: view.Name, kind: kind, columns: view.Columns, query: view.Query, comments: view.Comments})
+		o.relations = append(o.relations, &relation{oid: userOID(view.ID), schema: PublicSchema, name: view.Name, kind: kind, columns: view.Columns, query: view.Query, comments: view.Comments, readers: view.Readers})
 	}
 	slices.SortFunc(o.relations, func(a, b *relation) int { return cmp.Compare(a.oid, b.oid) })
+	o.named = make(map[[2]string]*relation, len(o.relations))
+	for _, r := range slices.Backward(o.relations) {
+		o.named[[2]string{r.schema, r.name}] = r
+	}
 	return o
 }
 
@@ -103,7 +111,7 @@ func userOID(id catalog.TableID) int64 {
 }
 
 func (o *Objects) addTable(definition *catalog.Table) {
-	table := &relation{oid: userOID(definition.ID), schema: PublicSchema, name: definition.Name, kind: tableKind, comments: definition.Comments}
+	table := &relation{oid: userOID(definition.ID), schema: PublicSchema, name: definition.Name, kind: tableKind, comments: definition.Comments, readers: definition.Readers}
 	table.columns = slices.DeleteFunc(slices.Clone(definition.Columns), func(c catalog.Column) bool { return c.Hidden })
 	o.relations = append(o.relations, table)
 	for _, c := range table.columns {
@@ -125,8 +133,10 @@ func (o *Objects) addTable(definition *catalog.Table) {
 	o.relations = append(o.relations, index)
 }
 
-// Describes reports whether o was made from c.
-func (o *Objects) Describes(c *catalog.Catalog) bool { return o != nil && o.catalog == c }
+// Describes reports whether o was made from what a session now sees.
+func (o *Objects) Describes(session Session) bool {
+	return o != nil && o.catalog == session.Catalog() && o.path == session.SearchPath()
+}
 
 func (o *Objects) relation(oid int64) *relation {
 	i, found := slices.BinarySearchFunc(o.relations, oid, func(r *relation, oid int64) int { return cmp.Compare(r.oid, oid) })
@@ -136,7 +146,21 @@ func (o *Objects) relation(oid int64) *relation {
 	return o.relations[i]
 }
 
-func (r *relation) onSearchPath() bool { return r.schema == PublicSchema || r.schema == SystemSchema }
+// find returns the relation with a name in the first of some schemas that has one, or nil.
+func (o *Objects) find(schemas []string, name string) *relation {
+	for _, schema := range schemas {
+		if r := o.named[[2]string{schema, name}]; r != nil {
+			return r
+		}
+	}
+	return nil
+}
+
+// isVisible reports whether a relation's name leads to it without its schema.
+func (o *Objects) isVisible(r *relation) bool {
+	found := o.find(o.path.Searched(), r.name)
+	return found != nil && found.schema == r.schema
+}
 
 func (r *relation) constraintOID() int64 { return r.oid + 1 }
 
@@ -168,8 +192,8 @@ func (o *Objects) Name(reference types.Type, oid int64) string {
 		return "-"
 	case reference == types.Regtype && types.Type(oid).Valid():
 		return types.Type(oid).String()
-	case reference == types.Regclass && r != nil && !r.onSearchPath():
-		return r.schema + "." + r.name
+	case reference == types.Regclass && r != nil && !o.isVisible(r):
+		return r.schema + "." + QuoteIdentifier(r.name)
 	case reference == types.Regclass && r != nil:
 		return QuoteIdentifier(r.name)
 	}
@@ -203,12 +227,17 @@ func (o *Objects) ID(reference types.Type, name string) (int64, error) {
 	case reference == types.Regnamespace && schemaOIDs[last] != 0:
 		return schemaOIDs[last], nil
 	case reference == types.Regnamespace:
-		return 0, sqlstate.Errorf(pgerrcode.InvalidSchemaName, `schema "%s" does not exist`, last)
+		return 0, ErrNoSchema(last)
 	}
-	for _, r := range o.relations {
-		if r.name == last && (len(names) == 1 && r.onSearchPath() || len(names) > 1 && r.schema == names[len(names)-2]) {
-			return r.oid, nil
-		}
+	if err := CheckDatabase(names...); err != nil {
+		return 0, err
+	}
+	schemas := o.path.Searched()
+	if len(names) > 1 {
+		schemas = names[len(names)-2 : len(names)-1]
+	}
+	if r := o.find(schemas, last); r != nil {
+		return r.oid, nil
 	}
 	return 0, sqlstate.Errorf(pgerrcode.UndefinedTable, `relation "%s" does not exist`, strings.Join(names, "."))
 }
@@ -216,7 +245,7 @@ func (o *Objects) ID(reference types.Type, name string) (int64, error) {
 // IsVisible is pg_table_is_visible.
 func (o *Objects) IsVisible(oid int64) types.Value {
 	if r := o.relation(oid); r != nil {
-		return types.NewBool(r.onSearchPath())
+		return types.NewBool(o.isVisible(r))
 	}
 	return types.Null()
 }

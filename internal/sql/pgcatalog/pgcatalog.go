@@ -35,6 +35,8 @@ type Session interface {
 	User() string
 	// ClusterViews returns the columns of each view in the schema shoal.
 	ClusterViews() map[string][]catalog.Column
+	// SearchPath returns where names with no schema are looked up.
+	SearchPath() SearchPath
 	// Settings yields each setting's name and value, as SHOW ALL does.
 	Settings() iter.Seq2[string, string]
 }

@@ -106,7 +106,7 @@ func classRows(o *Objects, _ Session, add func(row)) {
 	for _, r := range o.relations {
 		add(row{
 			"oid": r.oid, "relname": r.name, "relnamespace": schemaOIDs[r.schema], "relowner": ownerOID,
-			"relam": methods[r.kind], "relhasindex": r.index != nil, "relkind": r.kind, "relnatts": len(r.columns),
+			"relam": methods[r.kind], "relhasindex": r.index != nil, "relkind": r.kind, "relnatts": len(r.columns), "relacl": o.accessList(r),
 		})
 	}
 }
@@ -187,13 +187,13 @@ func clusterTables() []*Table {
 		define(SystemSchema, "pg_roles", `rolname name, rolsuper bool, rolinherit bool=t, rolcreaterole bool, rolcreatedb bool=f,
 			rolcanlogin bool=t, rolreplication bool=f, rolconnlimit int4=-1, rolpassword text=********, rolvaliduntil timestamptz,
 			rolbypassrls bool=f, rolconfig _text, oid oid`,
-			eachUser(func(name string, admin bool) row {
-				return row{"rolname": name, "rolsuper": admin, "rolcreaterole": admin, "oid": RoleOID(name)}
+			eachUser(func(name string, admin bool, config types.Value) row {
+				return row{"rolconfig": config, "rolname": name, "rolsuper": admin, "rolcreaterole": admin, "oid": RoleOID(name)}
 			})),
 		define(SystemSchema, "pg_user", `usename name, usesysid oid, usecreatedb bool=f, usesuper bool, userepl bool=f, usebypassrls bool=f,
 			passwd text=********, valuntil timestamptz, useconfig _text`,
-			eachUser(func(name string, admin bool) row {
-				return row{"usename": name, "usesysid": RoleOID(name), "usesuper": admin}
+			eachUser(func(name string, admin bool, config types.Value) row {
+				return row{"useconfig": config, "usename": name, "usesysid": RoleOID(name), "usesuper": admin}
 			})),
 		define(SystemSchema, "pg_settings", "name text, setting text, unit text, short_desc text, context text=user, vartype text=string, source text=session, boot_val text", func(_ *Objects, session Session, add func(row)) {
 			for name, value := range session.Settings() {
@@ -211,10 +211,18 @@ func eachSchema(describe func(name string) row) rowSource {
 	}
 }
 
-func eachUser(describe func(name string, admin bool) row) rowSource {
+func eachUser(describe func(name string, admin bool, config types.Value) row) rowSource {
 	return func(o *Objects, _ Session, add func(row)) {
 		for _, name := range slices.Sorted(maps.Keys(o.catalog.Users)) {
-			add(describe(name, o.catalog.Users[name].Role == catalog.AdminRole))
+			user, config := o.catalog.Users[name], types.Null()
+			var parameters []string
+			for _, parameter := range slices.Sorted(maps.Keys(user.Parameters)) {
+				parameters = append(parameters, parameter+"="+user.Parameters[parameter])
+			}
+			if parameters != nil {
+				config = types.NewTextArray(parameters)
+			}
+			add(describe(name, user.Role == catalog.AdminRole, config))
 		}
 	}
 }

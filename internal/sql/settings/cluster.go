@@ -29,7 +29,8 @@ const (
 func Cluster(c *catalog.Catalog) iter.Seq2[string, string] {
 	s := c.Settings
 	return func(yield func(name, value string) bool) {
-		_ = yield(ArchiveSetting, s.Archive) && yield("shoal.audit_retention", formatDuration(s.AuditPeriod())) && yield("shoal.balancing", onOff(s.Balancing)) && yield("shoal.lead", formatDuration(s.Lead)) &&
+		_ = yield(ArchiveSetting, s.Archive) && yield("shoal.audit_retention", formatDuration(s.AuditPeriod())) && yield("shoal.balancing", onOff(s.Balancing)) &&
+			yield(Buckets, FormatNames(s.Buckets)) && yield(DatabaseAliases, FormatNames(s.DatabaseAliases)) && yield("shoal.lead", formatDuration(s.Lead)) &&
 			yield("shoal.max_future", formatDuration(s.MaxFuture)) && yield("shoal.repair_rate", fmt.Sprint(s.RepairBytes()>>20, "MiB")) &&
 			yield(RetentionSetting, formatDuration(readingsRetention(c)))
 	}
@@ -71,6 +72,8 @@ func AlterSystem(c *catalog.Catalog, node *pg.VariableSetStmt, now int64) (err e
 		}
 	case "shoal.balancing":
 		s.Balancing, err = parseFlag(value)
+	case Buckets, DatabaseAliases:
+		return setNames(c, name, value)
 	case "shoal.lead":
 		s.Lead, err = parseDuration(value, "ms", 0, maxLead)
 	case "shoal.max_future":

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -41,7 +42,7 @@ var parameters = map[string]parameter{
 	"max_index_keys":              {initial: "32"},
 	"password_encryption":         {initial: "scram-sha-256"},
 	"application_name":            {reported: true, set: setApplication},
-	"search_path":                 {initial: `"$user", public`, reported: true, set: anything},
+	"search_path":                 {initial: `"$user", public`, reported: true, set: setSearchPath},
 	"timezone":                    {initial: "UTC", reported: true, set: setZone},
 	"client_encoding":             {initial: "UTF8", reported: true, set: setEncoding},
 	"datestyle":                   {initial: "ISO, MDY", reported: true, set: setDateStyle},
@@ -202,4 +203,9 @@ func formatDuration(d time.Duration) string {
 func setApplication(v *Values, value string) (string, error) {
 	v.Application = strings.Clone(value)
 	return value, nil
+}
+
+func setSearchPath(v *Values, value string) (_ string, err error) {
+	v.Path, err = pgcatalog.ParseSearchPath(value)
+	return value, err
 }

@@ -15,6 +15,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/sql/parse"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -41,6 +42,7 @@ const (
 // already parsed.
 type Values struct {
 	Zone        *types.Zone
+	Path        pgcatalog.SearchPath
 	Application string
 	OwnTimeouts catalog.TimeoutSettings
 	// Isolation and ReadOnly are the current transaction's.

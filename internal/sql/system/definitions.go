@@ -27,6 +27,8 @@ type BackupSource interface {
 	NextValues([]*catalog.Sequence) ([]Counter, error)
 	// JoinRestore lets the session use the tables that a restore has closed. Unless only is 0, it can then write no table but that.
 	JoinRestore(only catalog.TableID)
+	// InRestore reports whether the session has done that.
+	InRestore() bool
 	// TakeClosed returns, once, the id of a table that a commit of the session has closed, or else 0.
 	TakeClosed(name string) catalog.TableID
 	// Exporter may return nil.
@@ -151,7 +153,25 @@ func listDefinitions(c *catalog.Catalog, hidden func(catalog.TableID) int64) (li
 		addComments("TABLE", table.Name, table.Comments)
 		listOptions(c, table, add)
 	}
+	listGrants(c, add)
 	return list
+}
+
+// listGrants adds one statement for each grant, so that a restore can leave out those of accounts that it lacks.
+func listGrants(c *catalog.Catalog, add func(kind, name, statement string)) {
+	for _, relation := range slices.Concat(slices.Sorted(maps.Keys(c.Tables)), slices.Sorted(maps.Keys(c.Views))) {
+		for _, name := range c.ReaderNames(*c.ReadersOf(relation)) {
+			grantee := pgcatalog.QuoteIdentifier(name)
+			switch name {
+			case "":
+				grantee = "PUBLIC"
+			case "public", "none":
+				// A token can have such a name, which means something else to GRANT even in quotes.
+				continue
+			}
+			add("setting", relation+".grant", fmt.Sprintf("GRANT SELECT ON public.%s TO %s", pgcatalog.QuoteIdentifier(relation), grantee))
+		}
+	}
 }
 
 // listOptions adds those that a table would not get from its owner, or by default.

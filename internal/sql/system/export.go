@@ -12,19 +12,28 @@ import (
 	"strings"
 
 	"shoal/internal/sql/auth"
+	"shoal/internal/sql/settings"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // exported is the users and tokens of a backup, with the hashes of their secrets.
 type exported struct {
 	Users  map[string]*catalog.User
 	Tokens map[string]*catalog.Token
+	// ReadByGrants says that some are limited to plants, in a cluster in which those needed grants for small tables.
+	ReadByGrants bool `json:",omitzero"`
 }
 
 func exportAccounts(s Session, _ []types.Value) (types.Value, error) {
-	text, err := json.Marshal(exported{s.Catalog().Users, s.Catalog().Tokens})
+	c := s.Catalog()
+	isLimited := func(who catalog.Grantee) bool {
+		_, plants := c.RightsOf(who)
+		return plants != nil
+	}
+	text, err := json.Marshal(exported{c.Users, c.Tokens, c.ClusterVersion >= version.V7 && slices.ContainsFunc(c.Accounts(), isLimited)})
 	return types.NewText(string(text)), err
 }
 
@@ -41,7 +50,8 @@ func (e exported) check() error {
 			return fmt.Errorf("the user %q is malformed", name)
 		}
 		_, err := auth.ParseVerifier(user.Verifier)
-		if err := cmp.Or(err, checkRights(user.Role, user.Plants)); err != nil {
+		_, unsettable := settings.Defaults(name, false, nil).WithAll(user.Parameters)
+		if err := cmp.Or(err, unsettable, checkRights(user.Role, user.Plants)); err != nil {
 			return fmt.Errorf("the user %q: %w", name, err)
 		}
 	}
@@ -71,7 +81,10 @@ func importAccounts(s Session, args []types.Value) (types.Value, error) {
 	if err := all.check(); err != nil {
 		return invalid("%v", err)
 	}
-	for name := range all.Users {
+	for name, user := range all.Users {
+		if err := s.Catalog().CheckV7("importing a user's own settings"); err != nil && len(user.Parameters) > 0 {
+			return types.Null(), err
+		}
 		if changesUser(s, name) {
 			return types.Null(), errUncommitted("import_accounts", fmt.Sprintf("the user %q", name))
 		}
@@ -79,6 +92,7 @@ func importAccounts(s Session, args []types.Value) (types.Value, error) {
 	var kept []types.Value
 	err := s.ChangeCatalog(func(c *catalog.Catalog) error {
 		kept = nil
+		before := c.Accounts()
 		for _, name := range slices.Sorted(maps.Keys(all.Users)) {
 			if user := *all.Users[name]; c.Users[name] == nil {
 				user.ID, c.Users[name] = c.NewID(), &user
@@ -92,6 +106,10 @@ func importAccounts(s Session, args []types.Value) (types.Value, error) {
 			} else if c.Tokens[name].Hash != token.Hash {
 				kept = append(kept, types.NewText("token "+name))
 			}
+		}
+		if s.InRestore() && !all.ReadByGrants && c.ClusterVersion >= version.V7 {
+			// Restoring an earlier release's backup is an upgrade too.
+			c.GrantOpenTables(slices.DeleteFunc(c.Accounts(), func(who catalog.Grantee) bool { return slices.Contains(before, who) }))
 		}
 		return nil
 	})

@@ -99,6 +99,9 @@ func runPolicy(s Session, function, relation string, args map[string]string) err
 	if err := s.CheckCurrent(function); err != nil {
 		return err
 	}
+	if !s.SearchPath().Reaches(relation) {
+		return sqlstate.Errorf(pgerrcode.UndefinedTable, "relation %q does not exist", relation)
+	}
 	table, err := FindRollup(s.Catalog(), relation)
 	if !strings.HasSuffix(function, "_retention_policy") {
 		if err == nil {
@@ -108,11 +111,11 @@ func runPolicy(s Session, function, relation string, args map[string]string) err
 	}
 	var alter string
 	if err == nil {
-		alter = "ALTER MATERIALIZED VIEW " + pgcatalog.QuoteIdentifier(table.RollupName())
+		alter = "ALTER MATERIALIZED VIEW public." + pgcatalog.QuoteIdentifier(table.RollupName())
 	} else if table = pgcatalog.FindTable(s.Catalog(), relation); table == nil {
 		return err
 	} else {
-		alter = "ALTER TABLE " + pgcatalog.QuoteIdentifier(table.Name)
+		alter = "ALTER TABLE public." + pgcatalog.QuoteIdentifier(table.Name)
 	}
 	skips, _ := types.ParseText(types.Bool, args["if_not_exists"], nil)
 	switch period := s.Catalog().Retention(table.ID).Period; {

@@ -30,6 +30,7 @@ type catalogEdit func(*catalog.Catalog)
 // finalizing lists the steps in the order in which they run.
 var finalizing = []upgradeStep{
 	{version.V7, sweepGivenUp},
+	{version.V7, keepAccess},
 }
 
 // finalizeUpgrade raises the cluster's version to the newest that any member supports. The meta range refuses that unless all do.
@@ -79,4 +80,9 @@ func sweepGivenUp(s Session) (catalogEdit, error) {
 	const note = "readings that release 0.4.0's shoal recover had given up were still shown, and are now rejected readings with the reason '%s'; shoal.backfill saves them again"
 	s.Warn(fmt.Sprintf(note, backend.RejectedGivenUp))
 	return func(c *catalog.Catalog) { c.Note("upgrade", note, backend.RejectedGivenUp) }, nil
+}
+
+// keepAccess lets the users and senders of the release before go on as they did.
+func keepAccess(s Session) (catalogEdit, error) {
+	return func(c *catalog.Catalog) { c.KeepAccess(s.Clock()) }, nil
 }

@@ -13,6 +13,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/audit"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
@@ -30,6 +31,7 @@ type Session interface {
 	// Catalog has the transaction's own definitions, and Committed is the same without them.
 	Catalog() *catalog.Catalog
 	Committed() *catalog.Catalog
+	SearchPath() pgcatalog.SearchPath
 	Admin() backend.Admin
 	// MoveRejected backfills the rejected readings of a table that pass a condition, and returns
 	// how many of them it saved and removed.

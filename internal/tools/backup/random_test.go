@@ -219,6 +219,25 @@ func (m *schemaMaker) changeSetting() {
 	m.try("ALTER SYSTEM SET %s", pick(m, "shoal.max_future = '1 hour'", "shoal.balancing = off", "shoal.lead = '10ms'", "statement_timeout = '10min'"))
 }
 
+// changeAccess changes who may read what, and the names that clients may use.
+func (m *schemaMaker) changeAccess() {
+	name := pick(m, "ann", "Odd \"name", "user")
+	switch account := client.Quote(name); m.IntN(8) {
+	case 0:
+		m.try("DROP USER %s", account)
+	case 1:
+		m.try("SELECT shoal.create_token('%s', 'read')", name)
+	case 2:
+		m.try("REVOKE SELECT ON %s FROM %s", m.relation(), pick(m, account, "PUBLIC"))
+	case 3:
+		m.try("ALTER SYSTEM SET %s = '%s'", pick(m, "shoal.buckets", "shoal.database_aliases"), pick(m, "live", `a, "b,""c"""`, "it''s"))
+	default:
+		m.try("CREATE USER %s PASSWORD 'secret'; SELECT shoal.limit_to_plants('%s', ARRAY['p'])", account, name)
+		m.try("ALTER USER %s SET %s", account, pick(m, "timezone = 'Asia/Tokyo'", "TIME ZONE 2", `search_path = shoal, "$user", public`))
+		m.try("GRANT SELECT ON %s TO %s", m.relation(), pick(m, account, account, "PUBLIC"))
+	}
+}
+
 // sortedAnswer is answer, whatever the order of the rows.
 func sortedAnswer(t *testing.T, connection *pgx.Conn, query string) string {
 	t.Helper()
@@ -243,11 +262,15 @@ func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
 			if len(m.done) < steps/4 {
 				t.Fatalf("only %d steps were taken", len(m.done))
 			}
+			for range steps / 5 {
+				pick(m, m.changeAccess, m.changeAccess, m.alter)()
+			}
 			history := startHistory(t, m.Rand, m.connection)
 			manifest, restored := copyCluster(t, source)
 			mustRun(t, restored, manifest.Withheld...)
 
-			queries := []string{retentions, "SELECT kind, name, statement FROM shoal.definitions WHERE kind NOT IN ('text', 'rejected', 'resume')"}
+			queries := []string{retentions, "SELECT kind, name, statement FROM shoal.definitions WHERE kind NOT IN ('text', 'rejected', 'resume')",
+				"SELECT rolname, rolconfig, relname, relacl, has_table_privilege(rolname, c.oid, 'SELECT') FROM pg_roles, pg_class c WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'v', 'm')"}
 			for _, d := range manifest.Definitions {
 				switch d.Kind {
 				case client.RowTable:

@@ -61,8 +61,9 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 				return err
 			}
 		}
-		settings := slices.DeleteFunc(slices.Clone(manifest.Definitions), func(d client.Definition) bool { return d.Name == oldRetention })
-		return define(ctx, connection, settings, client.Setting)
+		unset, err := schema.restoreSettings(ctx, connection)
+		omitted = append(omitted, unset...)
+		return err
 	}))
 	if err == nil {
 		// No counter may be set again once its table is open.
@@ -113,7 +114,7 @@ func restoreCounters(ctx context.Context, connection *pgx.Conn, manifest *Manife
 func raiseCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest, had map[string]counter, closed closedTables) error {
 	counters, err := readCounters(ctx, connection)
 	for _, c := range counters {
-		restored := slices.ContainsFunc(manifest.Definitions, func(d client.Definition) bool { return isTable(d) && d.Name == c.table })
+		restored := hasTable(manifest.Definitions, c.table)
 		for _, old := range had {
 			if err == nil && restored && old.table == c.table && old.column == c.column && (old.value > c.value || old.value == c.value && old.used) {
 				if err = closed.exec(ctx, connection, c.table, old.statement()); client.Code(err) == pgerrcode.NumericValueOutOfRange {

@@ -64,6 +64,9 @@ func belongsTo(d client.Definition, table string) bool {
 		owner, _ := d.SequenceOwner()
 		return owner == client.Quote(table) || owner == table && !strings.HasPrefix(owner, `"`)
 	case client.Setting:
+		if isGrant(d) {
+			return grantedRelation(d) == table
+		}
 		parsed, err := pg.Parse(d.Statement)
 		if err != nil || len(parsed.Stmts) == 0 {
 			return false
@@ -112,6 +115,7 @@ func (s *schemaMaker) replaceTables(ctx context.Context, connection *pgx.Conn, b
 			return err
 		}
 		needed := append(slices.DeleteFunc(inCreationOrder(manifest.Definitions), func(d client.Definition) bool { return slices.Contains(kept, d) }), views...)
+		needed = append(needed, manifest.presentGrants(before)...)
 		// A table that was renamed keeps the names of its sequences.
 		sequences := slices.DeleteFunc(slices.Clone(manifest.Definitions), func(d client.Definition) bool { return isLeft(d.Name) })
 		for _, d := range needed {

@@ -85,12 +85,14 @@ func (t Target) Await(ctx context.Context) {
 }
 
 // connect turns off the cluster's timeouts, which are not meant for a backup, an import or a drain.
+// Their statements also need the usual search path, whatever the user's own is.
 func connect(ctx context.Context, url string) (*pgx.Conn, error) {
 	config, err := pgx.ParseConfig(url)
 	if err != nil {
 		return nil, err
 	}
 	config.RuntimeParams["statement_timeout"], config.RuntimeParams["idle_in_transaction_session_timeout"] = "0", "0"
+	config.RuntimeParams["search_path"] = "public"
 	Secure(&config.Config, url)
 	if err := SettlePassword(ctx, &config.Config); err != nil {
 		return nil, ExplainTLS(err)

@@ -164,6 +164,8 @@ type User struct {
 	// Verifier is a SCRAM-SHA-256 verifier in PostgreSQL's text form.
 	Verifier string
 	Timeouts TimeoutSettings `json:",omitzero"`
+	// Parameters has other settings that the user's sessions start with. It needs cluster version 7, and is replaced, not changed.
+	Parameters map[string]string `json:",omitempty"`
 }
 
 // Token authorises HTTP requests.

@@ -121,6 +121,7 @@ type Table struct {
 	ReorderWindow time.Duration `json:",omitempty"`
 	// QualityCodes says how the numeric statuses that are sent to a series table are read.
 	QualityCodes quality.Codes `json:",omitempty"`
+	Readers      Readers       `json:",omitempty"`
 }
 
 // The positions of a series table's columns.
@@ -196,7 +197,8 @@ type View struct {
 	Columns  []Column
 	// Uses names the tables and views that Query reads. Each has the number of
 	// columns that it had when the view was made, which is all that the view sees.
-	Uses map[string]int
+	Uses    map[string]int
+	Readers Readers `json:",omitempty"`
 }
 
 // Settings are the cluster's settings.
@@ -211,6 +213,11 @@ type Settings struct {
 	Archive string `json:",omitzero"`
 	// RepairRate is 0 until it is set.
 	RepairRate int64 `json:",omitzero"`
+	// DatabaseAliases are further names of the database, and Buckets the names that posts may have.
+	// Both need cluster version 7, and are replaced, not changed.
+	DatabaseAliases, Buckets []string `json:",omitempty"`
+	// BucketsOpenUntil is the time, in Unix microseconds, up to which an upgraded cluster adds any name to Buckets.
+	BucketsOpenUntil int64 `json:",omitzero"`
 }
 
 // RepairBytes returns how many bytes of segments a node fetches in a second, at most, to replace lost copies.

@@ -298,11 +298,18 @@ func (d Draft) Renumbered(ids map[TableID]TableID) Draft {
 }
 
 func (c *Catalog) eachID(visit func(*TableID)) {
+	visitReaders := func(readers *Readers) {
+		*readers = slices.Clone(*readers)
+		for i := range *readers {
+			visit(&(*readers)[i].User)
+		}
+	}
 	for _, table := range c.Tables {
 		visit(&table.ID)
 		visit(&table.Rejected)
 		visit(&table.Text)
 		visit(&table.Source)
+		visitReaders(&table.Readers)
 	}
 	c.Restoring = slices.Clone(c.Restoring)
 	for i := range c.Restoring {
@@ -310,6 +317,7 @@ func (c *Catalog) eachID(visit func(*TableID)) {
 	}
 	for _, view := range c.Views {
 		visit(&view.ID)
+		visitReaders(&view.Readers)
 	}
 	for _, user := range c.Users {
 		visit(&user.ID)

@@ -1,9 +1,6 @@
 package catalog
 
-import (
-	"slices"
-	"strings"
-)
+import "slices"
 
 // Privilege is something that a statement does to a table, under its name in PostgreSQL.
 type Privilege string
@@ -17,13 +14,10 @@ const (
 	Truncate Privilege = "TRUNCATE"
 )
 
-// RoleFor returns the rights that a privilege on a table takes.
+// RoleFor returns the rights that a privilege on a table takes. Reading may take a grant too.
 func (c *Catalog) RoleFor(p Privilege, table *Table) Role {
 	isSmall, isSeries := table.Kind == GlobalTable, table.Kind == SeriesTable
 	switch {
-	case p == Select && isSmall && slices.ContainsFunc(table.Columns, func(c Column) bool { return strings.EqualFold(c.Name, "plant") }):
-		// Its rows are of plants, and its keys cannot keep them apart.
-		return ReadRole | EveryPlant
 	case p == Select:
 		return ReadRole
 	case !slices.Contains([]Privilege{Insert, Update, Delete, Truncate}, p), isSeries && (p == Delete || p == Truncate):

@@ -1,0 +1,53 @@
+package backup_test
+
+import (
+	"testing"
+
+	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tools/backup"
+	"shoal/internal/tools/client"
+)
+
+const allGrants = "SELECT coalesce(string_agg(table_name || ' ' || grantee, ', ' ORDER BY table_name, grantee), '') FROM information_schema.table_privileges"
+
+func TestARestoreBringsBackNoRevokedGrantAndNoneOfAMissingUser(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection := c.Connect(0)
+	mustRun(t, connection, "CREATE TABLE notes (n int)", "CREATE VIEW shown AS TABLE notes", "CREATE USER ann PASSWORD 'a'", "CREATE USER bob PASSWORD 'b'",
+		"GRANT SELECT ON notes TO ann, PUBLIC", "GRANT SELECT ON shown TO ann")
+	dir := backUp(t, c)
+	for _, story := range [][2]string{
+		{"REVOKE SELECT ON notes FROM ann, PUBLIC; GRANT SELECT ON notes TO bob", "notes bob, shown ann"},
+		{"ALTER TABLE notes ADD COLUMN m int", "notes bob, shown ann"},
+		{"DROP TABLE notes CASCADE", "notes PUBLIC, notes ann"},
+	} {
+		mustRun(t, connection, story[0])
+		mustRestore(t, c, dir, "notes")
+		if got := valueOf(t, connection, allGrants); got != story[1] {
+			t.Errorf("after %s, the grants are %s", story[0], got)
+		}
+	}
+	to := nodetest.Start(t, 1)
+	if _, err := backup.Restore(t.Context(), client.Target{to.SQLURL(0)}, dir, backup.Options{NoUsers: true}); err != nil {
+		t.Fatal(err)
+	}
+	if got := valueOf(t, to.Connect(0), allGrants); got != "notes PUBLIC" {
+		t.Errorf("with no users, the grants are %s", got)
+	}
+}
+
+func TestOnlyABackupFromBeforeGrantsOpensSmallTablesToLimitedUsers(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1, nodetest.Unfinalized)
+	connection := c.Connect(0)
+	mustRun(t, connection, "CREATE TABLE notes (n int)", "CREATE TABLE report (plant text)", "CREATE USER ann PASSWORD 'a'", "SELECT shoal.limit_to_plants('ann', ARRAY['p'])")
+	if _, restored := copyCluster(t, c); valueOf(t, restored, allGrants) != "notes ann" {
+		t.Errorf("the earlier release's backup gives the grants %s", valueOf(t, restored, allGrants))
+	}
+	c.Finalize(0)
+	mustRun(t, connection, "REVOKE SELECT ON notes FROM ann")
+	if _, restored := copyCluster(t, c); valueOf(t, restored, allGrants) != "" {
+		t.Errorf("a backup with no grants gives %s", valueOf(t, restored, allGrants))
+	}
+}
