@@ -15,8 +15,10 @@ import (
 // Below cluster version 7 no name can be stored, and all are taken.
 
 const (
-	// MaxNames bounds each list of names, and MaxListedBytes each name in it.
-	MaxNames, MaxListedBytes = 1000, 255
+	// MaxNames bounds each list of names.
+	MaxNames = 1000
+	// MaxListedBytes bounds each name in it.
+	MaxListedBytes = 255
 	// AnyName stands for all in such a list.
 	AnyName = "*"
 	// bucketsOpenFor is how long an upgraded cluster has to hear from its senders, whose names no earlier release kept.
