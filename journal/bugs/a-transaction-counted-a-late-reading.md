@@ -11,4 +11,12 @@ The transaction's earlier readings of the same times take part. They are found b
 
 **Test.** `TestAStatementInATransactionCountsNoReadingThatItsCommitWouldReject`.
 
+**What failed.** At first those reads started a lead, which the commit then waited out: a transaction of one reading took 7.3 to 9.1 ms, against 2.6 to 3.5 in 0.5.0. A commit's readings are now an urgent write, as its rows are, which offsets the reads.
+
+| psycopg, three local nodes, three alternating runs | 0.5.0 | Now |
+| --- | --- | --- |
+| One reading and a commit | 1.9 to 2.3 ms | 2.0 to 2.2 ms |
+| `executemany` of 1,000 | 37 to 41 ms | 35 to 41 ms |
+| `COPY` of one reading for each of 50,000 sensors | 69 to 89 ms | 132 to 167 ms |
+
 **Cost.** One read at a replica for each such statement. A reading that others make late before the commit is still only in its warning.

@@ -19,6 +19,8 @@ type WriteOptions struct {
 	Charge func(bytes int) error
 	// Turn spares the first batch its wait for room.
 	Turn Turn
+	// Commits says that it ends a transaction, whose statements have read the same ranges. Those reads must not start a lead, which it would then wait out.
+	Commits bool
 	// FromRejected says that the readings are kept as rejected already. Those that cannot be saved are only reported.
 	FromRejected bool
 	// WithStatuses says that each reading which has a status comes with it, under the same Line.

@@ -249,7 +249,7 @@ func (s *readingStream) log(ctx context.Context, work gather.Commands, floor top
 }
 
 func (s *readingStream) job(work gather.Commands, floor topology.Stamp) *gather.Write {
-	return &gather.Write{Commands: work, Floor: floor, Urgent: s.bulk, Interim: s.bulk, Large: s.large, Bulk: s.bulk}
+	return &gather.Write{Commands: work, Floor: floor, Urgent: s.bulk || s.options.Commits, Interim: s.bulk, Large: s.large, Bulk: s.bulk}
 }
 
 func (s *readingStream) do(ctx context.Context, j *gather.Write, span keys.Span) error {

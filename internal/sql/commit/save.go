@@ -306,7 +306,7 @@ func (v *saver) saveReadings(ctx context.Context) (err error) {
 	if len(v.Writes.Readings) == 0 {
 		return nil
 	}
-	v.rejections, err = v.Writer.WriteReadings(backend.Holding(ctx, v.Pending.Holder()), v.Writes.Readings, backend.WriteOptions{Since: v.Writes.since})
+	v.rejections, err = v.Writer.WriteReadings(backend.Holding(ctx, v.Pending.Holder()), v.Writes.Readings, backend.WriteOptions{Since: v.Writes.since, Commits: true})
 	switch refused := backend.CountRefused(v.rejections); {
 	case v.Pending != nil && !v.visible(backend.TablesOf(nil, v.Writes.Readings)):
 		return unseen(ctx, err)
