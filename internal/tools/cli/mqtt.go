@@ -34,8 +34,8 @@ func newMQTTCommand() *cobra.Command {
 		Use:   "mqtt",
 		Short: "Subscribe to an MQTT broker, and save its messages",
 		Long: `Subscribes to an MQTT 5 or 3.1.1 broker, and saves its JSON, line protocol or Sparkplug B messages
-until it is stopped. It acknowledges a message only once that is saved. What it cannot
-read is in shoal.refused_lines.`,
+until it is stopped. It acknowledges a message only once that is saved. Readings that are in
+doubt are in rejected_readings, and what it cannot read is in shoal.refused_lines.`,
 		Example: `  shoal mqtt --cluster ./cluster --broker mqtt://localhost --topic 'plants/{plant}/{line}/{device}' --format json
   SHOAL_TOKEN=... shoal mqtt --url https://db1:7401 --url https://db2:7401 --ca ca.crt --broker mqtts://broker --format sparkplug`,
 		Args: cobra.NoArgs,
@@ -49,6 +49,9 @@ read is in shoal.refused_lines.`,
 	for part, name := range naming.Parts[:3] {
 		flags.StringVar(&f.Names[part], name, "", "the "+name+" of messages that give none")
 	}
+	flags.StringToStringVar(&f.Keys.Named, "key", nil, "JSON's key for plant, line, device, sensor, ts, value or quality, as in ts=when; may be repeated")
+	flags.StringSliceVar(&f.Keys.Sensors, "sensor-keys", nil, "JSON's `keys` that are readings, whatever they are called")
+	flags.StringSliceVar(&f.Keys.Ignored, "ignore", nil, "JSON's `keys` to leave out")
 	flags.StringVar(&f.precision, "precision", "ns", "unit of line protocol's timestamps: ns, us, ms or s")
 	flags.StringVar(&f.zone, "time-zone", "", "zone of JSON's times that name none, such as Europe/Berlin")
 	flags.StringVar(&f.ClientID, "client-id", "", "name of the session in which the broker keeps messages (default the last one with these topics)")
@@ -91,7 +94,7 @@ func (f *mqttFlags) run(command *cobra.Command, _ []string) (err error) {
 		f.StateDir = defaultStateDir()
 	}
 	counts, err := mqtt.Run(command.Context(), f.Config)
-	fmt.Fprintf(command.OutOrStdout(), "%d messages, %d missed; %d readings saved, %d rejected; %d refused\n", counts.Messages, counts.Missed, counts.Saved, counts.Rejected, counts.Refused)
+	fmt.Fprintln(command.OutOrStdout(), counts)
 	return err
 }
 

@@ -8,11 +8,11 @@ import (
 // A birth that the host has missed may have given the aliases other meanings. So after a gap, the values that have
 // only an alias wait for the next birth, which the host asks for, to show that it still names the same metric.
 
-// doubt says what becomes of them if no birth comes.
-type doubt uint8
+// aliasDoubt says what becomes of them if no birth comes.
+type aliasDoubt uint8
 
 const (
-	noDoubt doubt = iota
+	noDoubt aliasDoubt = iota
 	// With mayHaveMissedBirth they are saved, as nothing points to one. With seemsReborn they are refused.
 	mayHaveMissedBirth
 	seemsReborn
@@ -21,7 +21,7 @@ const (
 var errAliasInDoubt = errors.New("a birth may have been missed, and no later one has given the alias the same name")
 
 type doubts struct {
-	doubt    doubt
+	doubt    aliasDoubt
 	doubtful []doubtfulMetric
 }
 
@@ -34,7 +34,7 @@ type doubtfulMetric struct {
 
 func (d *doubtfulMetric) size() int { return 200 + len(d.value.bytes) }
 
-func (n *edgeNode) doubt(how doubt) {
+func (n *edgeNode) doubt(how aliasDoubt) {
 	n.isBorn = false
 	for _, device := range n.devices {
 		device.doubt = max(device.doubt, how)

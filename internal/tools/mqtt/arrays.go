@@ -3,6 +3,7 @@ package mqtt
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -11,9 +12,10 @@ import (
 // array holds back the readings whose elements give no time, as those may differ only in a key which names nothing,
 // such as a channel's number. None of them is then the sensor's value. Elements that repeat a time of their own are the cluster's conflicts.
 type array struct {
-	// element is the text of the current one.
-	element string
-	held    []heldFields
+	// element is the text of the current one, and position its place.
+	element  string
+	position int
+	held     []heldFields
 	// first has the first element with each reading, and clashes marks those that another has too.
 	first   map[reading]string
 	clashes map[reading]bool
@@ -21,8 +23,9 @@ type array struct {
 
 type heldFields struct {
 	scope
-	text   string
-	fields []member
+	text     string
+	position int
+	fields   []member
 }
 
 type reading struct {
@@ -35,7 +38,7 @@ func (a *array) hold(s *scope, text string, fields []member) {
 		a.first, a.clashes = map[reading]string{}, map[reading]bool{}
 	}
 	for _, each := range fields {
-		if !each.isPlain() || each.role == "value" && s.names[sensorName] != "" {
+		if !each.isPlain() || each.role == valueKey && s.names[sensorName] != "" {
 			continue
 		}
 		if r := (reading{s.names, each.key}); a.first[r] == "" {
@@ -44,32 +47,35 @@ func (a *array) hold(s *scope, text string, fields []member) {
 			a.clashes[r] = true
 		}
 	}
-	a.held = append(a.held, heldFields{*s, text, slices.Clone(fields)})
+	a.held = append(a.held, heldFields{*s, text, a.position, slices.Clone(fields)})
 }
 
-func (f *jsonFormat) walkArray(m *message, out *batch, elements gjson.Result, s scope) {
-	s.array = new(array)
+func (f *jsonFormat) walkArray(elements gjson.Result, s scope) {
+	s.array, s.place = new(array), inArray
 	hasObjects := strings.Contains(elements.Raw, "{")
 	elements.ForEach(func(_, element gjson.Result) bool {
-		switch {
+		switch s.array.position++; {
 		case element.Type == gjson.Null:
 			return true
 		case hasObjects && element.Type == gjson.JSON:
 			s.array.element = element.Raw
-			f.walk(m, out, element, s)
+			f.walk(element, s)
 			return true
 		case !hasObjects:
 			element = elements
 		}
-		out.refuse(m, []byte(element.Raw), fmt.Errorf("the array %q holds other things than objects, so nothing gives their times or sensors", s.names[sensorName]))
+		f.out.refuse(f.m, []byte(element.Raw), fmt.Errorf("the array %q holds other things than objects, so nothing gives their times or sensors", s.names[sensorName]))
 		return hasObjects
 	})
 	for _, held := range s.array.held {
 		clashes := func(each member) bool { return s.array.clashes[reading{held.names, each.key}] }
-		if at := slices.IndexFunc(held.fields, clashes); at >= 0 {
-			out.refuse(m, []byte(held.text), fmt.Errorf(`two elements of an array have %q at the same time; tell them apart by a key "sensor" or "device"`, held.fields[at].key))
+		if held.array = nil; slices.ContainsFunc(held.fields, clashes) {
+			clashing := slices.DeleteFunc(slices.Clone(held.fields), func(each member) bool { return !clashes(each) })
+			apart := held.scope
+			apart.doubt = newDoubt(doubtfulName, clashing[0].key, "two elements of an array have %.100q at the same time; name what tells them apart with --key sensor=KEY, --key device=KEY or --key ts=KEY")
+			apart.labels = append(slices.Clip(apart.labels), label{"element", strconv.Itoa(held.position)})
+			f.addFields(&apart, held.text, clashing)
 		}
-		held.array = nil
-		f.addFields(m, out, &held.scope, held.text, slices.DeleteFunc(held.fields, clashes))
+		f.addFields(&held.scope, held.text, slices.DeleteFunc(held.fields, clashes))
 	}
 }

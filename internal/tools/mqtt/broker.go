@@ -1,12 +1,10 @@
 package mqtt
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,28 +61,6 @@ type connection struct {
 	ended        chan struct{}
 }
 
-// socket buffers reads, and stops them while the queue is full. Paho locks it around each packet that it writes.
-type socket struct {
-	net.Conn
-	sync.Mutex
-	reader *bufio.Reader
-	queue  *queue
-	closed chan struct{}
-	once   sync.Once
-}
-
-func (s *socket) Read(into []byte) (int, error) {
-	if s.reader.Buffered() == 0 {
-		s.queue.awaitRoom(s.closed)
-	}
-	return s.reader.Read(into)
-}
-
-func (s *socket) Close() error {
-	s.once.Do(func() { close(s.closed) })
-	return s.Conn.Close()
-}
-
 func (s *subscriber) dial(ctx context.Context) (net.Conn, error) {
 	switch at := addressOf(s.Broker); {
 	case s.Broker.Scheme == "mqtt", s.Broker.Scheme == "tcp":
@@ -122,11 +98,14 @@ func (s *subscriber) connectBy(ctx context.Context, p protocol) (*connection, er
 		return nil, err
 	}
 	c := &connection{protocol: p, queue: newQueue(&s.intake), lost: make(chan error, 2), ended: make(chan struct{}), unusedFilter: unusedFilter(s.topics.subscribed[0])}
-	c.socket = &socket{Conn: conn, reader: bufio.NewReaderSize(conn, 256<<10), queue: c.queue, closed: make(chan struct{})}
 	_, isOld := p.(*version3)
+	c.socket = newSocket(conn, c.queue, !isOld)
 	c.outdated = s.session.outdatedFilters(s.topics)
 	c.backlog = backlog{filters: c.outdated, mayWithhold: isOld, drained: make(chan struct{})}
 	c.mayOverlap, c.queue.marker.isWanted = make(chan struct{}), isOld && len(c.outdated) > 0
+	if s.session.MayHaveGiven {
+		c.queue.expectGivenTwins()
+	}
 	if s.session.HasOverlap {
 		c.queue.expectTwins(c.outdated)
 	}
@@ -188,6 +167,7 @@ func (c *connection) failure() error {
 
 // receive takes a message from Paho.
 func (c *connection) receive(m *message) {
+	c.socket.unwrap(m)
 	if c.presence != nil && m.packetID != 0 {
 		// Sparkplug's session ends with its connection, so the broker never sends it again. It would only drop those behind a full window.
 		c.writeAcks(m.packetID)

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -185,6 +187,32 @@ func TestATopicThatFitsSeveralFiltersIsSavedOnce(t *testing.T) {
 	}
 	r.await(everything, "p/l/d parts now 1", "p/l/e parts now 1", "p/l/f s.parts now 1")
 	r.awaitRefused()
+}
+
+func TestTheQueueOfASessionWithOverlappingFiltersAndNoStateIsSavedOnce(t *testing.T) {
+	r := newRig(t, "json", "a/+/+/+", "a/{plant}/{line}/{device}/#", "a/{plant}/{line}/e")
+	r.config.ClientID, r.config.Names[deviceName] = "mine", "e"
+	conn, err := net.Dial("tcp", r.broker.Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	earlier := paho.NewClient(paho.ClientConfig{Conn: conn})
+	_, err = earlier.Connect(t.Context(), &paho.Connect{ClientID: "mine", Properties: &paho.ConnectProperties{SessionExpiryInterval: new(uint32(sessionSecs))}})
+	for _, filter := range []string{"a/+/+/+", "a/+/+/+/#", "a/+/+/e"} {
+		if err == nil {
+			_, err = earlier.Subscribe(t.Context(), &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: filter, QoS: 1}}})
+		}
+	}
+	if err != nil || earlier.Disconnect(&paho.Disconnect{}) != nil {
+		t.Fatal(err)
+	}
+	client := r.broker.Connect(nil)
+	// These fit one, two and three of the filters.
+	for _, topic := range slices.Repeat([]string{"a/p/l/d/s", "a/p/l/d", "a/p/l/e"}, 5) {
+		client.Send(topic, `{"parts": 1}`)
+	}
+	r.mustStart()
+	r.await("SELECT (SELECT count(*) FROM readings) || ' ' || count(*) FROM rejected_readings WHERE reason = 'repeat'", "15 15")
 }
 
 func TestTheBrokersQueueOutlastsAChangeOfFlags(t *testing.T) {

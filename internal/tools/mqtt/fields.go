@@ -20,9 +20,9 @@ const (
 )
 
 // addFields adds those of an object that are no objects or arrays themselves. text is the object's.
-func (f *jsonFormat) addFields(m *message, out *batch, s *scope, text string, fields []member) {
-	fields = slices.DeleteFunc(fields, func(each member) bool {
-		return each.value.Type == gjson.JSON || each.value.Type == gjson.Null && s.quality == ""
+func (f *jsonFormat) addFields(s *scope, text string, fields []member) {
+	fields = keepOnly(fields, func(each *member) bool {
+		return each.value.Type != gjson.JSON && each.own == nil && (each.value.Type != gjson.Null || s.quality != "")
 	})
 	if len(fields) == 0 {
 		return
@@ -30,45 +30,90 @@ func (f *jsonFormat) addFields(m *message, out *batch, s *scope, text string, fi
 		s.array.hold(s, text, fields)
 		return
 	}
-	_, err := appendKey(out.lines, f.Table, &s.names)
-	if err = cmp.Or(s.timeErr, err, out.checkRoom()); err == nil && s.nanos == 0 && m.retained {
+	ofTime, other := s.timeDoubt, s.doubt
+	if s.nanos == 0 && ofTime == nil {
+		f.lookForTime(fields)
+		ofTime = f.ifUntimed
+	}
+	if len(s.labels) > 0 && !other.isOfName() {
+		other = cmp.Or(f.checkLabels(s, fields), other)
+	}
+	d := cmp.Or(ofTime, other)
+	_, err := appendKey(f.out.lines, f.Table, &s.names)
+	if err = cmp.Or(err, f.out.checkRoom()); err == nil && s.nanos == 0 && f.m.retained && d == nil {
 		err = errRetained
 	} else if err == nil && s.quality != "" {
 		err = checkSpelling(s.quality)
 	}
 	if err != nil {
-		out.refuse(m, []byte(text), err)
+		f.out.refuse(f.m, []byte(text), err)
 		return
 	}
-	nanos, values := cmp.Or(s.nanos, m.arrived), fields[:0]
-	for _, each := range fields {
-		if each.role == "value" && s.names[sensorName] != "" {
-			each.key = "value"
-		}
-		nameErr := s.checkKey(each.key)
-		if err := cmp.Or(nameErr, each.checkNumber()); err != nil {
-			out.refuse(m, fmt.Appendf(nil, "%.1100q at %d ns: %.1000s", s.sensorOf(each.key), nanos, each.value.Raw), err)
-		} else if each.isPlain() {
-			values = append(values, each)
+	reason, nanos := notInDoubt, cmp.Or(s.nanos, f.m.arrived)
+	if d != nil {
+		reason, f.doubts[d.reason] = d.reason, cmp.Or(f.doubts[d.reason], d)
+	}
+	fields = keepOnly(fields, func(each *member) bool { return f.checkField(s, each, reason, nanos) })
+	if !other.isOfName() {
+		f.addLines(&s.names, s.quality, fields, reason, nanos)
+		return
+	}
+	for i, names := 0, s.names; i < len(fields); i++ {
+		names[sensorName], fields[i].key = s.labelledName(fields[i].key), "value"
+		f.addLines(&names, s.quality, fields[i:i+1], reason, nanos)
+	}
+}
+
+// keepOnly is slices.DeleteFunc turned round, and copies no member that stays where it is.
+func keepOnly(members []member, stays func(*member) bool) []member {
+	count := 0
+	for i := range members {
+		if !stays(&members[i]) {
 			continue
 		}
-		if nameErr == nil && s.quality != "" {
-			line, _ := appendKey(out.lines, f.Table, &[4]string{s.names[plantName], s.names[lineName], s.names[deviceName]})
-			out.lines = appendTime(appendStatus(line, s.sensorOf(each.key), s.quality), nanos)
+		if count != i {
+			members[count] = members[i]
 		}
+		count++
 	}
+	clear(members[count:])
+	return members[:count]
+}
+
+// checkField reports whether a field has a value that can be saved. Of any other it keeps the status.
+func (f *jsonFormat) checkField(s *scope, field *member, reason doubtReason, nanos int64) bool {
+	if field.role == valueKey && s.names[sensorName] != "" {
+		field.key = "value"
+	}
+	nameErr := s.checkKey(field.key)
+	if err := cmp.Or(nameErr, field.checkNumber()); err != nil {
+		f.out.refuse(f.m, fmt.Appendf(nil, "%.1100q at %d ns: %.1000s", s.sensorOf(field.key), nanos, field.value.Raw), err)
+	} else if field.isPlain() {
+		return true
+	}
+	if nameErr == nil && s.quality != "" {
+		line, _ := appendKey(reason.appendMark(f.out.lines), f.Table, &[4]string{s.names[plantName], s.names[lineName], s.names[deviceName]})
+		f.out.lines = appendTime(appendStatus(line, s.sensorOf(field.key), s.quality), nanos)
+	}
+	return false
+}
+
+func (f *jsonFormat) addLines(names *[4]string, status string, values []member, reason doubtReason, nanos int64) {
 	// A table may take a numeric quality for the status of its line, so each line has it.
-	code := slices.IndexFunc(values, func(each member) bool { return each.role == "quality" })
+	code := -1
+	if len(values) > lineFields {
+		code = slices.IndexFunc(values, func(each member) bool { return strings.EqualFold(each.key, "quality") })
+	}
 	for from := 0; from < len(values); from += lineFields {
-		line, _ := appendKey(out.lines, f.Table, &s.names)
-		line = append(appendTag(line, "quality", s.quality), ' ')
-		for _, each := range values[from:min(from+lineFields, len(values))] {
-			line = append(each.appendField(line), ',')
+		line, _ := appendKey(reason.appendMark(f.out.lines), f.Table, names)
+		line = append(appendTag(line, "quality", status), ' ')
+		for i := from; i < min(from+lineFields, len(values)); i++ {
+			line = append(values[i].appendField(line), ',')
 		}
 		if code >= 0 && code/lineFields != from/lineFields {
 			line = append(values[code].appendField(line), ',')
 		}
-		out.lines = appendTime(line[:len(line)-1], nanos)
+		f.out.lines = appendTime(line[:len(line)-1], nanos)
 	}
 }
 
@@ -96,7 +141,7 @@ func (s *scope) checkKey(key string) error {
 
 func (m *member) checkNumber() error {
 	switch {
-	case math.IsInf(m.value.Num, 0):
+	case math.IsInf(m.value.Num, 0) || math.IsNaN(m.value.Num):
 		return fmt.Errorf("%q is infinite, and is left out", m.key)
 	case m.value.Type == gjson.Number && len(m.value.Raw) > mostNumberBytes:
 		return fmt.Errorf("%q has over %d digits, and is left out", m.key, mostNumberBytes)

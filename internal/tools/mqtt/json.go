@@ -6,56 +6,125 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
-
-	"shoal/internal/tools/naming"
 )
 
 // maxDepth bounds the nesting of objects. Each level reads its text again.
 const maxDepth = 16
 
 var (
-	timeKeys = []string{"ts", "timestamp", "timestamp_ms", "time"}
-	// Objects under wrapperKeys add nothing to the names of their sensors.
-	wrapperKeys = []string{"values", "fields", "metrics", "readings", "data", "payload"}
 	// bareWords is a state such as ON, which devices publish with no quotes.
 	bareWords = regexp.MustCompile(`^\pL[\pL\pN_ -]*$`)
 	// nonFinite matches the numbers that JSON lacks, as Python and C write them, and the strings in which those words are text.
 	nonFinite = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|-?\b(?:NaN|nan|Infinity|inf)\b`)
-	// shortKeys count beside a value only, as gateways such as Kepware's write them.
-	shortKeys = map[string]string{"v": "value", "id": "sensor", "name": "sensor", "tag": "sensor", "t": "ts", "q": "quality"}
 )
 
-// jsonFormat takes each number, truth or string of a message for a reading, named by its path.
+// jsonFormat takes each number, truth or string of a message for a reading, named by its path, unless its key gives a name, a time or a status.
+// Readings that can be read in two ways are set aside: see doubts.go.
 type jsonFormat struct {
 	*Config
 	topics *topics
+	memory memory
+	words  map[string]*word
+	// verdicts holds what some statuses have been found to mean.
+	verdicts map[string]verdict
+	noted    notedDoubts
+	// members has room for those of the object that is being read at each depth.
+	members [maxDepth + 1][]member
+	decoding
+}
+
+// decoding is the state of one message.
+type decoding struct {
+	m   *message
+	out *batch
+	// doubts has the first of each reason for which readings were set aside.
+	doubts [doubtReasons]*doubt
+	// mayBeTime is a key that is not known to give the time, and may. untimed counts the other readings that got the time of arrival.
+	mayBeTime string
+	untimed   int
+	// ifUntimed is set while a message with both is read again.
+	ifUntimed *doubt
 }
 
 // scope is what an object says of the readings in it, and hands down to those below.
 type scope struct {
 	topicNames
 	quality string
-	// nanos is 0 until a key gives the time. timeErr says why the nearest such key cannot be read.
-	nanos   int64
-	timeErr error
-	depth   int
+	// nanos is 0 until a key gives the time. timeDoubt says why the nearest such key cannot be trusted, and doubt is any other.
+	nanos            int64
+	timeDoubt, doubt *doubt
+	labels           []label
+	depth            int
 	// array is the innermost that they are in, or nil if they have a time from within that.
 	array *array
+	// place is where the object itself stands.
+	place place
 }
 
-// member is a key and its value. role is the key in lower case, or what it stands for.
+type place uint8
+
+const (
+	underKey place = iota
+	inArray
+	underValue
+	// In a dataSet of OPC UA, each key is a sensor's name.
+	dataSet
+)
+
+// member is a key and its value. role starts as its word's, and ends as readingKey, valueKey, wrapperKey or ignoredKey.
 type member struct {
-	key, role string
-	value     gjson.Result
+	key   string
+	word  *word
+	role  role
+	value gjson.Result
+	// isLabel says that it is among its scope's labels. own is set if its status is not its object's.
+	isLabel bool
+	own     *ownStatus
 }
 
 func (m *member) isPlain() bool { return m.value.Type != gjson.JSON && m.value.Type != gjson.Null }
+
+// object is one that is being read. Each step gives some members their final role, and adds what they say to the scope.
+type object struct {
+	scope
+	text    string
+	members []member
+	// roles has a bit for each that a member's word has.
+	roles uint16
+	// hasValue says that it is one reading, and isShort that it has keys of one letter, as gateways such as Kepware's write them.
+	hasValue, isShort bool
+	// hasOPC says that a word isOPC, and hasStatus that a member has given one. timeKey is that of the member which has given the time.
+	hasOPC, hasStatus bool
+	timeKey           string
+}
+
+func (o *object) add(key string, w *word, value gjson.Result) {
+	o.members, o.roles, o.hasOPC = append(o.members, member{key: key, word: w, role: w.role, value: value}), o.roles|1<<w.role, o.hasOPC || w.isOPC
+}
+
+func (o *object) mayHave(r role) bool { return o.roles&(1<<r) != 0 }
+
+// find returns the first member with a plain key, or nil.
+func (o *object) find(plain string) *member {
+	for i := range o.members {
+		if o.members[i].word.plain == plain {
+			return &o.members[i]
+		}
+	}
+	return nil
+}
+
+func (s *scope) extendName(part string) {
+	if s.names[sensorName] != "" {
+		part = s.names[sensorName] + "." + part
+	}
+	s.names[sensorName] = part
+}
 
 func (f *jsonFormat) decode(m *message, out *batch) {
 	// Programs in .NET often send a byte-order mark, and those in C their string's final NUL.
@@ -74,9 +143,9 @@ func (f *jsonFormat) decode(m *message, out *batch) {
 	}
 	switch {
 	case isJSON:
-		f.walk(m, out, gjson.ParseBytes(text), s)
+		f.read(m, out, gjson.ParseBytes(text), &s)
 	case cmp.Or(s.names[sensorName], s.spare) != "" && bareWords.Match(payload):
-		f.walk(m, out, gjson.Parse(`"`+string(payload)+`"`), s)
+		f.read(m, out, gjson.Parse(`"`+string(payload)+`"`), &s)
 	default:
 		out.refuse(m, m.payload, fmt.Errorf("the message is not JSON: %w", json.Unmarshal(text, new(json.RawMessage))))
 	}
@@ -93,83 +162,136 @@ func spellInJSON(token []byte) []byte {
 	return []byte("null")
 }
 
-func (f *jsonFormat) walk(m *message, out *batch, value gjson.Result, s scope) {
+func (f *jsonFormat) read(m *message, out *batch, whole gjson.Result, s *scope) {
+	walk, before := f.walk, *out
+	if isSenML(whole) && f.wordOf("t").rank != flagRank {
+		walk = f.walkPack
+	}
+	f.decoding = decoding{m: m, out: out}
+	if walk(whole, *s); f.mayBeTime != "" && f.untimed > 0 {
+		*out, f.decoding = before, decoding{m: m, out: out, ifUntimed: doubtOfUnknownTime(f.mayBeTime)}
+		walk(whole, *s)
+	}
+	f.noteDoubts()
+	f.decoding = decoding{}
+}
+
+func (f *jsonFormat) walk(value gjson.Result, s scope) {
 	var err error
 	switch s.depth++; {
 	case s.depth > maxDepth:
 		err = fmt.Errorf("objects are nested over %d deep", maxDepth)
 	case value.IsObject():
-		f.walkObject(m, out, value, s)
+		o := object{scope: s, text: value.Raw, members: f.members[s.depth][:0]}
+		f.parse(&o, value)
+		f.readObject(&o)
 	case value.IsArray():
-		f.walkArray(m, out, value, s)
+		f.walkArray(value, s)
 	case s.names[sensorName] == "" && s.spare == "" && value.Type != gjson.Null:
 		err = errors.New("the message is a bare value, so --topic needs a {sensor}")
 	default:
 		s.names[sensorName] = cmp.Or(s.names[sensorName], s.spare)
-		f.addFields(m, out, &s, value.Raw, []member{{"value", "value", value}})
+		f.addFields(&s, value.Raw, []member{{key: "value", word: sensorWord, role: valueKey, value: value}})
 	}
 	if err != nil {
-		out.refuse(m, []byte(value.Raw), err)
+		f.out.refuse(f.m, []byte(value.Raw), err)
 	}
 }
 
-func (f *jsonFormat) walkObject(m *message, out *batch, object gjson.Result, s scope) {
-	members := make([]member, 0, 16)
-	object.ForEach(func(key, value gjson.Result) bool {
-		members = append(members, member{key.Str, strings.ToLower(key.Str), value})
+// parse adds an object's members, and those below it that a flag names by their path.
+func (f *jsonFormat) parse(o *object, from gjson.Result) {
+	from.ForEach(func(key, value gjson.Result) bool {
+		w := f.wordOf(key.Str)
+		if o.place == dataSet && w.role != ignoredKey && w.rank != flagRank {
+			w = sensorWord
+		}
+		o.add(key.Str, w, value)
 		return true
 	})
-	has := func(key string) bool {
-		return slices.ContainsFunc(members, func(m member) bool { return m.key == key || key == "value" && m.role == key })
+	if len(f.Keys.Named) == 0 {
+		return
 	}
-	isShort := has("v") && (has("t") || has("id")) && !has("value") || len(members) == 3 && has("id") && has("t") && object.Get("q").IsBool()
-	hasValue, outer, fields := isShort || has("value") || lacksOnlyValue(members), s.names, members[:0]
-	if hasValue {
-		others := readDataValue(members)
-		members = append(members, others...)
-	}
-	// What the topic names, a key of the same name does not: it may be a model or a voltage.
-	hasTime, hasQuality, namesAll := false, false, s.byWildcards && has("plant") && has("line") && has("device")
-	for _, each := range members {
-		if long, known := shortKeys[each.key]; known && (isShort || hasValue && long == "sensor" && (each.key != "id" || s.depth > 1)) && !has(long) {
-			each.role = long
-		}
-		isPlain := each.isPlain()
-		switch part := slices.Index(naming.Parts[:], each.role); {
-		case isPlain && part >= 0 && each.value.String() == outer[part]:
-		case isPlain && part == sensorName && (hasValue || each.value.Type == gjson.String):
-			s.names[part] = strings.TrimPrefix(outer[part]+"."+each.value.String(), ".")
-		case isPlain && part >= 0 && part != sensorName && (!s.isGiven[part] || namesAll) && each.value.Num == math.Trunc(each.value.Num):
-			s.names[part] = each.value.String()
-		case isPlain && each.role == "quality" && (hasValue || each.value.Type != gjson.Number):
-			s.quality, hasQuality = each.value.String(), true
-		case isPlain && slices.Contains(timeKeys, each.role):
-			nanos, err := f.readTime(m, s.clock, each.value)
-			if hasTime && (s.timeErr != nil || err != nil || nanos != s.nanos) {
-				err = cmp.Or(s.timeErr, fmt.Errorf("%q is a second time", each.key))
+	for _, path := range f.Keys.Named {
+		if strings.Contains(path, ".") {
+			if value := from.Get(path); value.Exists() {
+				o.add(path, f.wordOf(path), value)
 			}
-			s.nanos, s.timeErr, s.array, hasTime = nanos, err, nil, true
-		// A null stands for a sensor that has only a status.
-		case each.value.Type != gjson.Null, each.value.Exists() && part < 0 && each.role != "quality" && each.role != "status" && !slices.Contains(timeKeys, each.role):
-			fields = append(fields, each)
 		}
 	}
-	isLoneStatus := hasQuality && (len(fields) == 0 || hasValue && !slices.ContainsFunc(fields, func(each member) bool { return each.role == "value" }))
-	if hasValue || isLoneStatus {
-		s.names[sensorName] = cmp.Or(s.names[sensorName], s.spare)
-	}
-	if isLoneStatus && !hasValue && s.names[sensorName] == "" {
-		fields, s.quality = append(fields, member{"quality", "quality", gjson.Result{Type: gjson.String, Str: s.quality}}), ""
-	} else if isLoneStatus {
-		fields = append(fields, member{key: "value", role: "value"})
-	}
-	for _, each := range fields {
-		if inner := s; each.value.Type == gjson.JSON {
-			if !slices.Contains(wrapperKeys, each.role) && each.role != "value" {
-				inner.names[sensorName] = strings.TrimPrefix(s.names[sensorName]+"."+each.key, ".")
-			}
-			f.walk(m, out, each.value, inner)
-		}
-	}
-	f.addFields(m, out, &s, object.Raw, fields)
 }
+
+func (f *jsonFormat) readObject(o *object) {
+	defer f.release(o)
+	if o.hasOPC && !f.readOPC(o) {
+		return
+	}
+	o.findValue()
+	if o.mayHave(placeKey) || o.mayHave(sensorKey) {
+		o.readNames()
+	}
+	if o.mayHave(timeKey) {
+		f.readTimes(o)
+	}
+	if o.hasValue {
+		o.names[sensorName] = cmp.Or(o.names[sensorName], o.spare)
+	}
+	if o.mayHave(statusKey) {
+		f.readStatuses(o)
+	}
+	f.readLabels(o)
+	o.members = keepOnly(o.members, func(m *member) bool { return m.role != ignoredKey })
+	if o.hasStatus {
+		o.keepLoneStatus()
+	}
+	if o.timeKey != "" && o.depth > 1 && o.place == underKey && !slices.ContainsFunc(o.members, func(m member) bool { return m.value.Type != gjson.String || m.role == valueKey }) && !o.hasStatus {
+		f.suspectTime(strings.TrimPrefix(o.names[sensorName]+"."+o.timeKey, ".")) // It measures nothing, so it may be a header.
+	}
+	for i := range o.members {
+		if m := &o.members[i]; m.value.Type == gjson.JSON || m.own != nil {
+			f.walkMember(o, m)
+		}
+	}
+	f.addFields(&o.scope, o.text, o.members)
+}
+
+// release keeps the room of an object's members, and nothing of their message.
+func (f *jsonFormat) release(o *object) {
+	const mostKept = 1024
+	if clear(o.members); cap(o.members) <= mostKept {
+		f.members[o.depth] = o.members[:0]
+	}
+}
+
+// walkMember reads one that is not saved on its object's line.
+func (f *jsonFormat) walkMember(o *object, m *member) {
+	inner := o.scope
+	if m.own != nil {
+		inner.quality, inner.doubt = m.own.quality, cmp.Or(inner.doubt, m.own.doubt)
+	}
+	switch inner.place = underKey; {
+	case m.value.Type != gjson.JSON:
+		f.addFields(&inner, o.text, []member{{key: m.key, word: m.word, role: m.role, value: m.value, isLabel: m.isLabel}})
+		return
+	case m.role == valueKey:
+		inner.place = underValue
+	case m.word == dataSetWord:
+		inner.place = dataSet
+	case m.role != wrapperKey:
+		inner.extendName(m.key)
+	}
+	f.walk(m.value, inner)
+}
+
+// keepLoneStatus gives a status that has no reading a place.
+func (o *object) keepLoneStatus() {
+	if len(o.members) > 0 && (!o.hasValue || slices.ContainsFunc(o.members, func(m member) bool { return m.role == valueKey })) {
+		return
+	}
+	if o.names[sensorName] = cmp.Or(o.names[sensorName], o.spare); !o.hasValue && o.names[sensorName] == "" {
+		o.members, o.quality = append(o.members, member{key: "quality", word: sensorWord, value: textOf(o.quality)}), ""
+	} else {
+		o.members = append(o.members, member{key: "value", word: sensorWord, role: valueKey})
+	}
+}
+
+func textOf(text string) gjson.Result { return gjson.Result{Type: gjson.String, Str: text} }

@@ -2,7 +2,7 @@
 //
 // Its invariants:
 //  1. Messages are saved in the order that the broker sent them, as only one post is in flight, and deferred lines lead each post.
-//  2. A message is acknowledged only once its readings are saved or rejected, and what cannot be read is recorded as refused.
+//  2. A message is acknowledged only once its readings are saved or rejected, and what cannot be read is recorded as refused. A reading that is in doubt is rejected.
 //  3. Every line has a timestamp before it is posted, so a post can be sent again to any node.
 //  4. All that one connection received is saved or deferred before the next connection is made.
 //
@@ -53,6 +53,7 @@ type Config struct {
 	// Precision is the unit of line protocol's timestamps. Zone is that of JSON's times that name none, or nil.
 	Precision time.Duration
 	Zone      *types.Zone
+	Keys      Keys
 	// HostID names the primary host to Sparkplug's edge nodes.
 	HostID  string
 	Cluster Cluster
@@ -62,8 +63,17 @@ type Config struct {
 // Counts says what has become of the messages.
 type Counts struct {
 	// Saved and Rejected count readings. Refused counts the messages, or parts of them, that could not be read or saved.
-	// Missed counts the Sparkplug messages that never came.
+	// Missed counts the Sparkplug messages that are known never to have come. No other format shows what a broker has dropped.
 	Messages, Saved, Rejected, Refused, Missed int64
+}
+
+// String says nothing of missed messages unless some are known to be, since a broker drops those that overflow its queue and tells no one.
+func (c Counts) String() string {
+	var missed string
+	if c.Missed > 0 {
+		missed = fmt.Sprintf(", at least %d missed", c.Missed)
+	}
+	return fmt.Sprintf("%d messages received%s; %d readings saved, %d rejected; %d refused", c.Messages, missed, c.Saved, c.Rejected, c.Refused)
 }
 
 // format turns messages into lines. The queue's lock is held during each call.
@@ -83,6 +93,10 @@ type message struct {
 	isResent bool
 	// arrived is in Unix nanoseconds. It is a whole microsecond, and later for each message.
 	arrived int64
+	// countsFromArrival is set by a format that has made other times of arrived. They would differ if the message came again.
+	countsFromArrival bool
+	// excessBytes, unless it is 0, is the size of a message that was too large to be read. payload is then its start.
+	excessBytes int
 }
 
 type subscriber struct {
@@ -103,6 +117,8 @@ func Run(ctx context.Context, config Config) (_ Counts, err error) {
 		return Counts{}, fmt.Errorf("--format is json, line or sparkplug, not %q", s.Format)
 	}
 	if s.topics, err = parseTopics(&config); err != nil {
+		return Counts{}, err
+	} else if err := s.Keys.check(s.Format); err != nil {
 		return Counts{}, err
 	}
 	destination, err := s.poster.check(ctx)
@@ -155,7 +171,11 @@ func (s *subscriber) begin(ctx context.Context, destination ingest.Destination) 
 	s.session.write(s.saved.files(true))
 	switch s.Format {
 	case "json":
-		s.format = &jsonFormat{Config: &s.Config, topics: s.topics}
+		format := &jsonFormat{Config: &s.Config, topics: s.topics}
+		if s.format, s.memory = format, &format.memory; s.session.isSameCluster {
+			s.session.read(memoryFile, &s.memory.answers)
+		}
+		s.memory.hasChanged = !s.session.isSameCluster
 	case "line":
 		s.format = &lineFormat{topics: s.topics, precision: s.Precision}
 	default:
@@ -183,7 +203,10 @@ func (s *subscriber) serve(ctx context.Context, c *connection) (err error) {
 		time.AfterFunc(stopWithin, giveUp)
 		c.leave()
 	})()
-	defer func() { s.session.write(c.queue.noteSaved(nil, true)) }()
+	defer func() {
+		s.session.write(c.queue.noteSaved(nil, true))
+		s.session.write(c.queue.memoryFiles(true))
+	}()
 	saveNext := func() (bool, error) { return s.saveNext(saving, c, ctx.Err() != nil) }
 	// A session that goes on sends its messages at once, and the reply only after them. So they are saved meanwhile.
 	go func() {
@@ -215,6 +238,7 @@ func (s *subscriber) saveNext(ctx context.Context, c *connection, isStopping boo
 		b, open = c.queue.take(ctx)
 	}
 	s.session.write(c.queue.roster(s.poster.waitsFor == ""))
+	s.session.write(c.queue.memoryFiles(false))
 	if b == nil && !open {
 		return true, nil
 	}

@@ -193,8 +193,10 @@ func TestStatusesAndChannelsAreNotTakenForGoodReadings(t *testing.T) {
 		client.Send("p/l/d", payload)
 	}
 	r.await(everything, "p/l/d T 0 bad:0", "p/l/d T 1 bad:1", "p/l/d T.quality 0 'BadNotConnected'", "p/l/d T.quality 1 '2156527616'",
-		"p/l/d U 0 bad:2", "p/l/d U 1 3", "p/l/d U.quality 0 'Bad'", "p/l/d U.status 1 'running'", "p/l/d V 0 4", "p/l/d W 0 5")
-	r.awaitRefused(`or "device" | {"ch": 1, "temp": 20}`, `or "device" | {"ch": 2, "temp": 20}`)
+		"p/l/d U 0 bad:2", "p/l/d U 1 3", "p/l/d U.quality 0 'Bad'", "p/l/d U.status 1 'running'", "p/l/d V 0 4", "p/l/d W 0 5",
+		"p/l/d sensors.ch,ch=1,element=1 0 doubtful name:1", "p/l/d sensors.ch,ch=2,element=2 0 doubtful name:2",
+		"p/l/d sensors.temp,ch=1,element=1 0 doubtful name:20", "p/l/d sensors.temp,ch=2,element=2 0 doubtful name:20")
+	r.awaitRefused(`--key device=KEY or --key ts=KEY | {"ts": 1710324000, "V": 4, "sensors": [{"ch": 1, "temp": 20}, {"ch": 2, "temp": 20}]`)
 }
 
 func TestWhatCannotBeReadIsKeptAndCostsOnlyItself(t *testing.T) {
@@ -212,9 +214,10 @@ func TestWhatCannotBeReadIsKeptAndCostsOnlyItself(t *testing.T) {
 	}
 	client.Send("f/d", `{"ts": 1710324000, "a": 3}`)
 	client.Send("f/x/y/z", `{"ts": 1710324001, "a": 4, "plant": "p", "line": "l", "device": "d"}`)
-	r.await(everything, "p/l/d a 0 2", "p/l/d a 1 4")
-	r.awaitRefused("retained", `f/p/l/d: the message is not JSON: unexpected end of JSON input | {"a": 1`, `\xFF\x00`, "{sensor} | 5", "--time-zone", "12345", "second time", "line break", "| [1, 2]", "nested", `"plant" is missing`)
-	if counts, err := r.stop(); err != nil || counts.Refused != 11 {
+	r.await(everything+", value", "p/l/d a 0 2", "p/l/d a 0 doubtful time:1", "p/l/d a 1 4", "p/l/d a now doubtful time:1", "p/l/d a now doubtful time:1",
+		"p/l/d time 0 doubtful time:1710324001", "p/l/d ts now doubtful time:2024-03-13 10:00:00", "p/l/d ts now doubtful time:12345")
+	r.awaitRefused("retained", `f/p/l/d: the message is not JSON: unexpected end of JSON input | {"a": 1`, `\xFF\x00`, "{sensor} | 5", "--time-zone", "12345", "could be the time", "line break", "| [1, 2]", "nested", `"plant" is missing`)
+	if counts, err := r.stop(); err != nil || counts.Refused != 8 || counts.Rejected != 6 {
 		t.Errorf("got %+v, %v", counts, err)
 	}
 }
@@ -371,7 +374,7 @@ func FuzzFormats(f *testing.F) {
 		config := &Config{Table: "readings", Topics: []string{"+/+/+"}}
 		topics, _ := parseTopics(config)
 		host := newSparkplugHost(config, func(*paho.Publish) {})
-		for _, each := range []format{&jsonFormat{config, topics}, &lineFormat{topics, 1}, host} {
+		for _, each := range []format{&jsonFormat{Config: config, topics: topics}, &lineFormat{topics, 1}, host} {
 			var out batch
 			each.decode(&message{topic: topic, payload: []byte(payload), arrived: 1}, &out)
 			host.release(func() *batch { return &out }, true)

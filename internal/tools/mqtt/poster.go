@@ -221,7 +221,10 @@ func (p *poster) report() {
 	if p.counts == p.reported && p.waitsFor == "" || time.Since(p.reportedAt) < reportEvery && !isFirst {
 		return
 	}
-	log := p.log.With("messages", p.counts.Messages, "saved", p.counts.Saved, "rejected", p.counts.Rejected, "refused", p.counts.Refused, "missed", p.counts.Missed)
+	log := p.log.With("messages", p.counts.Messages, "saved", p.counts.Saved, "rejected", p.counts.Rejected, "refused", p.counts.Refused)
+	if p.counts.Missed > 0 {
+		log = log.With("missed", p.counts.Missed)
+	}
 	if p.waitsFor != "" {
 		p.log.Warn("some messages cannot be saved yet", "bytes", len(p.waiting.lines), "cause", p.waitsFor)
 	}

@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -19,7 +20,9 @@ type intake struct {
 	topics *topics
 	format format
 	// host is nil unless the format is Sparkplug.
-	host    *sparkplugHost
+	host *sparkplugHost
+	// memory is nil unless it is JSON.
+	memory  *memory
 	repeats repeats
 	twins   twins
 	saved   lastSaved
@@ -90,12 +93,12 @@ func (q *queue) add(m *message) bool {
 	if novelty != isRepeat && !q.topics.isUnwanted(m.topic) {
 		decoded, mayBeSaved = q.decodeLocked(m, b)
 	}
-	if novelty == isDoubtful {
+	if novelty == isDoubtful && !m.countsFromArrival {
 		// Its lines that have a time of their own are those of the other message.
 		b.keepOnly(from, m.arrived)
 	}
 	d := delivery{span: span{from, len(b.lines)}, packetID: m.packetID, isOwed: m.packetID != 0}
-	if mayBeSaved {
+	if mayBeSaved || m.countsFromArrival && novelty != isNew {
 		d.doubtful = anyTime
 	} else if novelty == isDoubtful || novelty == isTwin {
 		d.doubtful = m.arrived
@@ -120,7 +123,11 @@ func (q *queue) decodeLocked(m *message, b *batch) (_ trace, mayBeSaved bool) {
 		return decoded, false
 	}
 	before := *b
-	q.format.decode(m, b)
+	if m.excessBytes > 0 {
+		b.refuse(m, m.payload, fmt.Errorf("the message has %d MiB, and the limit is %d MiB", m.excessBytes>>20, mostPacketBytes>>20))
+	} else {
+		q.format.decode(m, b)
+	}
 	b.counts.Messages++
 	if q.host != nil {
 		return decoded, false
@@ -128,7 +135,7 @@ func (q *queue) decodeLocked(m *message, b *batch) (_ trace, mayBeSaved bool) {
 	decoded.isTimed = true
 	for _, entry := range b.entriesOf(span{from, len(b.lines)}) {
 		// One wrong clock must not make all later messages look old.
-		if at := b.timeOf(entry); at == m.arrived {
+		if at := b.timeOf(entry); at == m.arrived || m.countsFromArrival {
 			decoded.isTimed = false
 		} else if time.Duration(at-m.arrived) <= q.maxFuture {
 			decoded.time = max(decoded.time, at)
@@ -197,12 +204,23 @@ func (q *queue) confirm(packetIDs []uint16, by time.Time) {
 	}
 }
 
-// expectTwins names the outdated filters that the session has beside all of this run's.
+// expectTwins names the outdated filters that the session has beside all of this run's. With none, it has only those of this run.
 func (q *queue) expectTwins(outdated []string) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if !slices.Equal(q.twins.outdated, outdated) {
-		q.twins = twins{outdated: outdated, current: q.topics.subscribed, single: map[fingerprint]bool{}}
+	if outdated == nil {
+		q.twins = twins{}
+	} else if !slices.Equal(q.twins.outdated, outdated) {
+		q.twins = twins{outdated: outdated, current: q.topics.subscribed, given: q.twins.given, owed: map[fingerprint]int{}}
+	}
+}
+
+// expectGivenTwins says that the session may have each filter of this run as it was given.
+func (q *queue) expectGivenTwins() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.twins.given == nil {
+		q.twins.given, q.twins.owed = slices.Compact(slices.Sorted(slices.Values(q.topics.wanted))), map[fingerprint]int{}
 	}
 }
 
@@ -270,6 +288,12 @@ func (q *queue) roster(allSaved bool) map[string][]byte {
 		return nil
 	}
 	return q.host.roster(allSaved, len(q.batches) == 0)
+}
+
+func (q *queue) memoryFiles(isLast bool) map[string][]byte {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.memory.files(isLast)
 }
 
 // size returns how much waits, beside the room that is set apart for births and deaths.

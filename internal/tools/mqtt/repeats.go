@@ -173,23 +173,45 @@ func (r *repeats) confirm(packetIDs []uint16, by time.Time) {
 	}
 }
 
-// twins knows the messages that fit both an outdated and a current filter. It is zero unless the session has both.
+// twins knows the messages that fit several of a session's filters, since a broker may send one for each. It is zero unless the session has such filters.
 type twins struct {
-	outdated, current []string
-	// single has those that have come once.
-	single map[fingerprint]bool
+	// The session has the current filters beside the outdated ones. It may have all of given, which overlap each other.
+	outdated, current, given []string
+	// owed counts the copies that may still come of each message.
+	owed map[fingerprint]int
 }
 
-// pair reports whether a message may be the second copy of one.
+// copies returns how many a topic's messages may have.
+func (t twins) copies(topic string) int {
+	count, isWidened := 0, t.outdated != nil && fitsAny(t.current, topic)
+	for _, filter := range t.given {
+		if overlap(filter, topic) {
+			count, isWidened = count+1, isWidened && !slices.Contains(t.current, filter)
+		}
+	}
+	if isWidened {
+		count++
+	}
+	if fitsAny(t.outdated, topic) && fitsAny(t.current, topic) {
+		return max(count, 2)
+	}
+	return count
+}
+
+// pair reports whether a message may be a further copy of one.
 func (t twins) pair(m *message) bool {
-	if m.retained || !fitsAny(t.outdated, m.topic) || !fitsAny(t.current, m.topic) {
+	if t.owed == nil || m.retained {
 		return false
 	}
 	hash := m.fingerprint()
-	if t.single[hash] {
-		delete(t.single, hash)
-		return true
+	owed := t.owed[hash]
+	switch copies := t.copies(m.topic); {
+	case owed > 1:
+		t.owed[hash]--
+	case owed == 1:
+		delete(t.owed, hash)
+	case copies > 1:
+		t.owed[hash] = copies - 1
 	}
-	t.single[hash] = true
-	return false
+	return owed > 0
 }

@@ -11,7 +11,7 @@ import (
 
 func newJSONIntake(config *Config) *intake {
 	topics, _ := parseTopics(config)
-	return &intake{topics: topics, format: &jsonFormat{config, topics}}
+	return &intake{topics: topics, format: &jsonFormat{Config: config, topics: topics}}
 }
 
 func TestAMessageWithNoTimeIsStoredOnceIfItsIDIsReusedAndItsAcknowledgementLost(t *testing.T) {

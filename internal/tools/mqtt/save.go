@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -50,6 +51,9 @@ func (p *poster) save(ctx context.Context, b *batch) (saved []uint16, _ error) {
 		pause(ctx, retryPause*time.Duration(waiting)/batchBytes)
 	}
 	s := saving{poster: p, notes: batch{refused: b.refused, counts: b.counts}, batch: p.waiting.followedBy(b)}
+	if len(b.refused) > 0 {
+		p.note(b.refused[0].Reason)
+	}
 	if err := s.postAll(ctx); err != nil {
 		return nil, err
 	}
@@ -57,9 +61,6 @@ func (p *poster) save(ctx context.Context, b *batch) (saved []uint16, _ error) {
 	if s.cause != "" && p.waitsFor == "" {
 		p.log.Warn("some messages cannot be saved yet", "cause", s.cause)
 		s.notes.record(&message{topic: "not saved yet"}, bytes.TrimSpace(s.text(s.deferred[0])), errors.New(s.cause))
-	}
-	if len(b.refused) > 0 {
-		p.note(b.refused[0].Reason)
 	}
 	if err := cmp.Or(p.record(ctx, s.notes.refused, int(s.notes.counts.Refused)), s.wrongTable); err != nil {
 		return nil, err
@@ -72,23 +73,33 @@ func (p *poster) save(ctx context.Context, b *batch) (saved []uint16, _ error) {
 
 // postAll sends doubtful lines apart, to be kept as rejected.
 func (s *saving) postAll(ctx context.Context) error {
-	var doubtful []span
+	var repeats []span
 	for _, d := range s.deliveries {
 		if d.doubtful != 0 {
-			doubtful = append(doubtful, slices.DeleteFunc(s.entriesOf(d.span), func(entry span) bool { return d.doubtful != anyTime && d.doubtful != s.timeOf(entry) })...)
+			repeats = append(repeats, slices.DeleteFunc(s.entriesOf(d.span), func(entry span) bool { return d.doubtful != anyTime && d.doubtful != s.timeOf(entry) })...)
 		}
 	}
-	if len(doubtful) == 0 {
+	if len(repeats) == 0 && !mayHaveDoubts(s.lines) {
 		return s.post(ctx, writePath, s.lines, nil)
 	}
-	sure := slices.DeleteFunc(s.entries(), func(entry span) bool {
-		_, isDoubtful := slices.BinarySearchFunc(doubtful, entry, compareSpans)
-		return isDoubtful
-	})
-	if err := s.postEntries(ctx, writePath, sure); err != nil {
-		return err
+	var byReason [doubtReasons][]span
+	for _, entry := range s.entries() {
+		if _, isRepeat := slices.BinarySearchFunc(repeats, entry, compareSpans); !isRepeat {
+			reason := reasonOf(s.text(entry))
+			byReason[reason] = append(byReason[reason], entry)
+		}
 	}
-	return s.postEntries(ctx, repeatPath, doubtful)
+	for reason, entries := range byReason {
+		path := writePath
+		if doubtReason(reason) != notInDoubt {
+			// A node that is yet to be upgraded knows only the first of these.
+			path = repeatPath + "&reject=" + url.QueryEscape(string(rejectReasons[reason]))
+		}
+		if err := s.postEntries(ctx, path, entries); err != nil {
+			return err
+		}
+	}
+	return s.postEntries(ctx, repeatPath, repeats)
 }
 
 func (s *saving) postEntries(ctx context.Context, path string, entries []span) error {

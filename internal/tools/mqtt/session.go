@@ -35,6 +35,8 @@ type session struct {
 	AwaitsResend bool
 	// HasOverlap says that the broker may have been given filters beside outdated ones that they overlap.
 	HasOverlap bool `json:",omitzero"`
+	// MayHaveGiven says that the broker may have filters that overlap, just as they were given, from a subscriber that kept no state.
+	MayHaveGiven bool `json:",omitzero"`
 
 	dir string
 	// lock is nil if nothing can be remembered.
@@ -74,7 +76,9 @@ func openSession(config *Config, t *topics, cluster string) (*session, error) {
 	}
 	s := &session{dir: filepath.Join(parent, digest(wanted.ClientID)), log: config.Log}
 	s.warn(cmp.Or(os.MkdirAll(s.dir, 0o700), s.acquire(syscall.LOCK_NB)))
-	s.read(sessionFile, s)
+	if !s.read(sessionFile, s) {
+		s.MayHaveGiven = len(t.subscribed) < len(t.wanted)
+	}
 	if s.isSameCluster = s.sharesCluster(&wanted); !s.isSameCluster {
 		s.Settled = nil
 	}
@@ -147,15 +151,15 @@ func (s *session) outdatedFilters(t *topics) []string {
 // settle notes that the broker has just these filters, and has sent their retained messages.
 func (s *session) settle(filters []string) {
 	if !slices.Equal(s.Settled, filters) || !slices.Equal(s.Filters, filters) {
-		s.Filters, s.Settled, s.HasOverlap = filters, filters, false
+		s.Filters, s.Settled, s.HasOverlap, s.MayHaveGiven = filters, filters, false, false
 		s.store()
 	}
 }
 
 // unsettle notes that the broker has lost the session.
 func (s *session) unsettle() {
-	if s.Settled != nil {
-		s.Settled = nil
+	if s.Settled != nil || s.MayHaveGiven {
+		s.Settled, s.MayHaveGiven = nil, false
 		s.store()
 	}
 }

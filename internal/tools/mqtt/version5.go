@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -32,6 +33,11 @@ type unacknowledged struct{ *state.State }
 
 func (unacknowledged) Ack(*packets.Publish) error { return nil }
 
+// isPassing reports whether a refusal speaks of the broker's state, and not of a setting.
+func isPassing(reason byte) bool {
+	return slices.Contains([]byte{packets.ConnackServerUnavailable, packets.ConnackServerBusy, packets.ConnackQuotaExceeded, packets.ConnackUseAnotherServer, packets.ConnackConnectionRateExceeded}, reason)
+}
+
 func (*version5) version() string { return "5" }
 
 func (v *version5) greet(ctx context.Context, c *connection, config *Config) (hasSession bool, _ error) {
@@ -55,7 +61,10 @@ func (v *version5) greet(ctx context.Context, c *connection, config *Config) (ha
 	}
 	reply, err := v.client.Connect(ctx, request)
 	if err != nil && reply != nil && reply.ReasonCode > packets.ConnackUnsupportedProtocolVersion {
-		return false, refusal{fmt.Errorf("the broker refuses the connection: %s", (&packets.Connack{ReasonCode: reply.ReasonCode}).Reason())}
+		if err = fmt.Errorf("the broker refuses the connection: %s", (&packets.Connack{ReasonCode: reply.ReasonCode}).Reason()); isPassing(reply.ReasonCode) {
+			return false, err
+		}
+		return false, refusal{err}
 	} else if err != nil {
 		return false, fmt.Errorf("%w; %w", err, errNoSession)
 	}
@@ -81,7 +90,7 @@ func (v *version5) subscribe(filters []string) ([]byte, error) {
 		request.Subscriptions = append(request.Subscriptions, paho.SubscribeOptions{Topic: filter, QoS: 1, RetainHandling: 1})
 	}
 	reply, err := v.client.Subscribe(context.Background(), request)
-	if err != nil && reply != nil {
+	if err != nil && reply != nil && !slices.ContainsFunc(reply.Reasons, isPassing) {
 		return nil, refusal{fmt.Errorf("the broker refuses the subscription to %q: %w", filters, err)}
 	} else if err != nil {
 		return nil, err

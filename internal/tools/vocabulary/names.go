@@ -7,6 +7,8 @@ var (
 	Sensors = words("sensor field tag tagname metric sensorname sensorid tagid")
 	// SensorsBesideValue do so only beside one of Values.
 	SensorsBesideValue = words("name signal channel parameter variable point")
+	// Places head names of things if they are over text. Over numbers they are measurements there.
+	Places = words("axis zone room area location host mac source gateway tank inverter turbine")
 	// Values head a reading whose sensor something else names.
 	Values = words("value reading")
 )
@@ -19,7 +21,7 @@ var (
 		`(?i:^(` + things + `)(id|no|nr)?$)|(?i:^(device|line|plant)(id|no|nr)$)|^__index_level_\d+__$`)
 	// weakIdentifier matches a plain heading, unless likeID matches its last word.
 	weakIdentifier = regexp.MustCompile(`(id|nr|number|name|serial|serialno|address|addr|eui)$|` +
-		`^(mote|slave|cavity|nest|lane|slot|rack|ch|chan|axis|zone|room|location|host|mac|imei|sn|source|gateway|tank|inverter|turbine)(no|num)?$`)
+		`^(mote|slave|cavity|nest|lane|slot|rack|ch|chan|imei|sn)(no|num)?$`)
 	likeID = regexp.MustCompile(`(?i:(humid|liquid|fluid|grid|acid|solid|valid|turbid|rapid|hybrid|oxid|orid|noid|(^|[^a-z])(lid|mid|pid|snr|sinr)))\W*$`)
 	// occasion matches the plain heading of what numbers a message, or names the work or the trouble of the moment.
 	occasion = regexp.MustCompile(`(message|msg|packet|frame|request|event|record|row|seq|sequence|sample|scan|trace|correlation|transaction|` +
