@@ -44,7 +44,7 @@ func (f *jsonFormat) judge(text string) verdict {
 // readStatuses takes the best key that is surely a status for the object's. The others are readings, and are watched for a bad one.
 func (f *jsonFormat) readStatuses(o *object) {
 	outer, best := o.quality, -1
-	for i := 0; i < len(o.members); i++ {
+	for i := range len(o.members) {
 		if o.members[i].role != statusKey {
 			continue
 		}
