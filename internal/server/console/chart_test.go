@@ -68,3 +68,37 @@ func TestASensorsPlotInventsAndHidesNothing(t *testing.T) {
 	step("earlier beside a silent sensor", plots("silent", "&plot=live"), holds(`document.querySelectorAll("#plots canvas").length === 2`), do(`document.getElementById("earlier").click()`),
 		holds(`Date.now() - Date.parse($("#until").value + "Z") < 3000e3`))
 }
+
+func TestChartsMarkHugeValuesAndBreakAtEmptyBuckets(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	must(t, cluster, `INSERT INTO readings SELECT 'p', 'l', 'd', sensor, to_timestamp(1e9 + n), value FROM generate_series(0, 3590) n, LATERAL (VALUES
+		('fault', CASE n WHEN 1000 THEN 3.4e38 WHEN 2000 THEN -3.4e38 ELSE 20 + n / 100 END::float8), ('overflow', CASE WHEN n IN (1000, 1001) THEN 1.79e308 ELSE 20 + n / 100 END),
+		('gap', CASE WHEN n NOT BETWEEN 1800 AND 1839 THEN n END)) v (sensor, value) WHERE value IS NOT NULL`)
+	step := loggedIn(t, cluster)
+	const axis = `chart().scales.y.max < 100 && chart().axes[1]._values.length > 1`
+	step("set up", chartTools, do(`window.marked = (time, edge) => inked(time, chart().scales.y[edge] - (edge === "max" ? 1 : -1) * (chart().scales.y.max - chart().scales.y.min) / 25)`))
+	for huge, text := range map[string]string{"1.79e308": "1.79e+308", "3.4e38": "3.4e+38"} {
+		step(huge, runs("SELECT to_timestamp(1e9 + n), CASE n WHEN 10 THEN "+huge+" ELSE 20 + n END::float8 FROM generate_series(1, 60) n"), shows("sql-chart", "triangle"),
+			holds(axis+` && marked(1e9 + 10, "max") && !marked(1e9 + 20, "max") && inked(1e9 + 30, 50) && legendAt(1e9 + 10) === "`+text+`"`))
+	}
+	step("only huge values", runs("SELECT to_timestamp(1e9 + n), 1e300::float8 FROM generate_series(1, 9) n"), shows("sql-chart", "triangle"))
+	for _, last := range []int{10, 13} {
+		step("empty buckets", runs(fmt.Sprintf("SELECT to_timestamp(1e9 + 60 * n), n FROM generate_series(1, 20) n WHERE n NOT BETWEEN 10 AND %d", last)),
+			holds(`inked(1e9 + 330, 5.5) && !inked(1e9 + 630, 10.5)`))
+	}
+	const labels = `chart()?.series.slice(1).map(({ label }) => label).join()`
+	const grouped = "SELECT to_timestamp(1e9 + n / 4), count(*), n % 2 AS lane, avg(n) FROM generate_series(0, 39) n GROUP BY 1, 3 ORDER BY 1, 3"
+	step("an integer group", runs(grouped), holds(labels+` === "lane 0 count,lane 0 avg,lane 1 count,lane 1 avg"`))
+	step("one in a subquery", runs("SELECT * FROM ("+grouped+") t"), holds(labels+` === "lane 0 count,lane 0 avg,lane 1 count,lane 1 avg"`))
+	step("groups at different times", runs("SELECT to_timestamp(1e9 + n), n / 5 AS batch, avg(n) FROM generate_series(0, 9) n GROUP BY 1, batch ORDER BY 1"), holds(labels+` === "batch 0 avg,batch 1 avg"`))
+	step("NULL and no text", runs("SELECT now(), s, 1 AS n FROM (VALUES (NULL), ('')) t (s)"), holds(labels+` === "NULL n,'' n"`))
+	step("parts of a second", runs("SELECT to_timestamp(1e9) + n * interval '10 ms', n FROM generate_series(1, 20) n"), holds(`new Set(chart().axes[0]._values).size > 3`))
+
+	plots := func(sensor string) action {
+		return chromedp.Steps(visits("plant=p&line=l&device=d&plot="+sensor), shows("plots", sensor))
+	}
+	step("a fault", plots("fault"), shows("plots", "triangle"), holds(axis+` && marked(1e9 + 1000, "max") && marked(1e9 + 2000, "min") && legendAt(1e9 + 1000) === "30|30|3.4e+38"`))
+	step("an overflow", plots("overflow"), shows("plots", "triangle"), holds(axis+` && marked(1e9 + 1000, "max") && inked(1e9 + 2050, 40)`))
+	step("four empty buckets", plots("gap"), holds(`inked(1e9 + 1700, 1705) && chart().series[1]._paths.gaps.length === 1`))
+	step("a sensor that the device lacks", plots("none"), clicks("plots", "Remove"), holds(`!$("#plots .plot")`))
+}

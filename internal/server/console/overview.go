@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/auth"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -42,6 +43,8 @@ type Overview struct {
 	EventsKnown bool `json:"eventsKnown"`
 	// Limited says that the caller is limited to plants, and so is shown no ranges, heat or events.
 	Limited bool `json:"limited"`
+	// Admin says that the caller is shown other users' statements.
+	Admin bool `json:"admin"`
 	// Problem says why a part is missing, if one is.
 	Problem string `json:"problem"`
 
@@ -97,6 +100,7 @@ func (c *Console) Overview(ctx context.Context, caller auth.Identity, since time
 	// A node that has not heard from the clock's keepers has only its own time.
 	now := time.UnixMicro(cmp.Or(c.Schema.Now(), time.Now().UnixMicro()))
 	o := &Overview{Now: seconds(now), HeatStep: backend.HeatStep.Seconds(), positions: map[keys.Span]int{}}
+	o.Admin = caller.Role == catalog.AdminRole
 	nodes, nodesErr := c.Admin.Nodes(ctx)
 	for _, n := range nodes {
 		// Gossip takes a node for live until it has had time to answer.

@@ -58,6 +58,8 @@ type column struct {
 	Name string `json:"name"`
 	// Category is PostgreSQL's letter for the type: N for numbers, D for times.
 	Category string `json:"category"`
+	// Grouped says that the query groups by it, so that it tells series apart.
+	Grouped bool `json:"grouped"`
 }
 
 // Query runs statements with the caller's own role, in a session that lasts one call. checked is the
@@ -78,7 +80,9 @@ func (c *Console) Query(ctx context.Context, checked *catalog.Catalog, current b
 	if err == nil {
 		err = sink.run(ctx, caller.Client, text)
 	}
-	send(sink.finish(err))
+	result := sink.finish(err)
+	markGrouped(result, text)
+	send(result)
 }
 
 func (s *resultSink) run(ctx context.Context, client, text string) error {
@@ -149,7 +153,7 @@ type resultSink struct {
 func (s *resultSink) Columns(columns []sql.Column) error {
 	s.columns = columns
 	for _, each := range columns {
-		s.current.Columns = append(s.current.Columns, column{each.Name, string(each.Type.Category())})
+		s.current.Columns = append(s.current.Columns, column{Name: each.Name, Category: string(each.Type.Category())})
 		s.bytes += len(each.Name) + outcomeBytes
 	}
 	return s.charge()

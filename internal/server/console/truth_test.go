@@ -102,7 +102,7 @@ func TestEveryTableOfRejectedReadingsIsListed(t *testing.T) {
 	}
 	step := loggedIn(t, cluster)
 	step("all", holds(`["tardy", "9007199254740993", "4711"].every((value) => $("#rejected").innerText.includes(value))`))
-	for filter, want := range map[string]string{"Late": "late: 2", "/p/l/d/count": "inexact: 1", "rejected_power": "late: 1", "ÉTÉ": "late: 1", "(.*": ""} {
+	for filter, want := range map[string]string{"Late": "late: 2", "/p/l/d/count": "inexact: 1", "rejected_power": "late: 1", "ÉTÉ": "late: 1", "late power": "late: 1", "(.*": ""} {
 		step(filter, do(`const filter = document.getElementById("rejected-filter"); filter.value = "`+filter+`"; filter.dispatchEvent(new Event("input"))`),
 			holds(`$("#rejected-reasons").innerText === "`+want+`"`))
 	}
@@ -180,4 +180,19 @@ func TestNodeThatStartsAloneDoesNotCallOthersUp(t *testing.T) {
 	if len(overview.Nodes) != 3 || overview.Now < 1e9 || overview.Nodes[0].State != "live" || overview.Nodes[1].State == "live" || overview.Nodes[2].State == "live" {
 		t.Errorf("at %v, the nodes are %+v", overview.Now, overview.Nodes)
 	}
+}
+
+func TestAReaderIsToldWhatIsNotTheirsToSee(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	for _, statement := range []string{"CREATE USER anna PASSWORD 'a long one'", "SELECT pg_sleep(0.2)", "SELECT shoal.split('south', 'l9')", "SELECT shoal.split('west', 'l1')"} {
+		must(t, cluster, statement)
+	}
+	step := loggedIn(t, cluster)
+	step("an admin", shows("slow", "pg_sleep"), holds(`!$("#slow-note").innerText.includes("your own")`))
+	step("a reader", chromedp.Click("#logout"), chromedp.WaitVisible("#login"), chromedp.SetValue("#user", "anna"), chromedp.SendKeys("#password", "a long one"), chromedp.Click("#login button"),
+		shows("who", "anna"), shows("slow-note", "your own"), shows("events", "south"))
+	step("a filter", chromedp.SendKeys("#event-filter", "L9 split"), shows("events", "south"), chromedp.SendKeys("#event-filter", " north"), shows("events", "None."),
+		do(`const filter = document.getElementById("event-filter"); filter.value = ""; filter.dispatchEvent(new Event("input"))`), shows("events", "south"))
+	must(t, cluster, "SELECT shoal.limit_to_plants('anna', ARRAY['north'])")
+	step("limited", holds(`!$("#limited").hidden`), holds(`!$("main").textContent.includes("south") && !$("#totals").innerText.includes("Ranges")`), shows("events", "limited"))
 }

@@ -42,6 +42,12 @@ class Level {
     this.list = Object.assign(element("div", "", "names"), { id: `${name}-names` });
     byID("levels").appendChild(element("div", "")).append(this.filter, this.list);
     onTyping(this.filter, () => this.load());
+    this.list.addEventListener("keydown", (press) => {
+      const next = { ArrowDown: press.target.nextElementSibling, ArrowUp: press.target.previousElementSibling }[press.key];
+      if (!next) return;
+      press.preventDefault();
+      next.focus();
+    });
   }
 
   // show lists the names below a source, which is undefined until the level above is chosen.
@@ -72,10 +78,14 @@ class Level {
   draw() {
     const listed = this.names.slice(0, LISTED);
     if (this.names.length > LISTED && this.chosen !== undefined && !listed.includes(this.chosen)) listed.unshift(this.chosen);
+    // Tab enters a list at one name, and the arrow keys move within it.
+    const entered = listed.includes(this.chosen) ? this.chosen : listed[0];
     const links = listed.map((name) =>
-      Object.assign(link(name || "(no name)", this.addressFor(name)), { ariaCurrent: name === this.chosen ? "true" : null }));
+      Object.assign(link(name || "(no name)", this.addressFor(name)), { ariaCurrent: name === this.chosen ? "true" : null, tabIndex: name === entered ? 0 : -1 }));
     const note = this.names.length > LISTED ? "There are more. Type to narrow them down." : !links.length && `No ${this.name} here ${this.wanted ? "matches" : "has readings"}.`;
+    const focused = this.list.contains(document.activeElement) && document.activeElement.textContent;
     this.list.replaceChildren(...links, ...(note ? [element("p", note, "empty")] : []));
+    links.find(({ textContent }) => textContent === focused)?.focus();
     this.list.querySelector("[aria-current]")?.scrollIntoView({ block: "nearest" });
   }
 }

@@ -8,18 +8,19 @@ import { RejectedList } from "./rejected.js";
 import { startSQLBox } from "./sqlbox.js";
 import { refreshStatementsIfDue } from "./statements.js";
 import { TrafficCharts } from "./traffic.js";
-import { byID, element, formatNumber, formatTime, link, showTable } from "./widgets.js";
+import { byID, element, formatNumber, formatTime, link, showTable, wordsOf } from "./widgets.js";
 
 // Each poll asks for a little of the past again, since nodes record at their own times.
 const OVERLAP_SECONDS = 10;
 const NAMED_NODES = 10;
+const WITHHELD = "These concern every plant, and you are limited to some.";
 
 const main = document.querySelector("main");
 const heatMap = new HeatMap(byID("heat"), byID("heat-detail"));
 const rejected = new RejectedList({ reasons: byID("rejected-reasons"), filter: byID("rejected-filter"), table: byID("rejected") });
 const traffic = new TrafficCharts(byID("rates"), byID("latency"), [byID("rates-note"), byID("latency-note")]);
 const dataPage = new DataPage();
-let nodes = [], since = 0, updatedAt;
+let nodes = [], since = 0, updatedAt, shown;
 
 const isUp = ({ state }) => state === "live" || state === "draining";
 // An overview asks every node, so a large cluster is asked less often.
@@ -34,9 +35,9 @@ function showLogin(problem) {
 
 function showPage() {
   const onData = isDataPage();
-  for (const [page, shown] of [["data", onData], ["cluster", !onData]]) {
-    byID(page).hidden = !shown;
-    byID(`to-${page}`).ariaCurrent = shown ? "page" : null;
+  for (const [page, isShown] of [["data", onData], ["cluster", !onData]]) {
+    byID(page).hidden = !isShown;
+    byID(`to-${page}`).ariaCurrent = isShown ? "page" : null;
   }
   if (onData) byID("to-data").href = location.hash;
   if (onData && hasCredentials()) dataPage.open();
@@ -58,7 +59,11 @@ async function poll() {
 
 async function refresh() {
   const overview = await fetchOverview(since);
-  since = overview.now - OVERLAP_SECONDS;
+  const rightsChanged = shown && shown.limited !== overview.limited;
+  shown = overview;
+  // A user who is no longer limited needs the past again.
+  since = rightsChanged ? 0 : overview.now - OVERLAP_SECONDS;
+  if (rightsChanged) rejected.refresh();
   byID("login").hidden = true;
   main.hidden = false;
   main.classList.remove("stale");
@@ -71,11 +76,12 @@ async function refresh() {
   showTotals(overview);
   showNodes();
   showLists(overview);
+  showEvents();
   if (isDataPage()) {
     dataPage.refresh();
   } else {
     rejected.refreshIfDue();
-    refreshStatementsIfDue();
+    refreshStatementsIfDue(overview);
   }
   if (!byID("who").textContent) showUser();
 }
@@ -108,7 +114,7 @@ function showTotals(overview) {
   const [queries = "unknown", errors = "unknown", readings = "unknown", p99] = traffic.update(overview).map(formatNumber);
   const totals = {
     "Nodes up": `${formatNumber(up.length)} of ${formatNumber(nodes.length)}`,
-    "Ranges": overview.rangesKnown ? formatNumber(overview.ranges.length) : "unknown",
+    ...(!overview.limited && { "Ranges": overview.rangesKnown ? formatNumber(overview.ranges.length) : "unknown" }),
     "Queries/s": queries,
     "Errors/s": errors,
     "Readings/s": readings,
@@ -137,23 +143,28 @@ function figuresOf(node) {
 function showNodes() {
   const filter = byID("node-filter").value.toLowerCase();
   const isWell = (node) => conditionOf(node) === "live";
-  const shown = nodes
+  const listed = nodes
     .filter((node) => `${node.id} ${node.machine} ${node.zone} ${conditionOf(node)}`.toLowerCase().includes(filter))
     .sort((a, b) => isWell(a) - isWell(b) || b.load.CPUMillisPerSecond - a.load.CPUMillisPerSecond);
   showTable(byID("nodes"),
     ["Node", "Machine", "Zone", "State", "CPU ms/s", "Queries/s", "Readings/s", "p99 ms", "Replicas", "Leads", "Sensors", "Memory MiB", "Disk MiB"],
-    shown.map((node) => Object.assign([String(node.id), node.machine, node.zone, conditionOf(node), ...figuresOf(node)], { className: isWell(node) ? "" : "unwell" })),
+    listed.map((node) => Object.assign([String(node.id), node.machine, node.zone, conditionOf(node), ...figuresOf(node)], { className: isWell(node) ? "" : "unwell" })),
     "None.", nodes.map(conditionOf).join());
 }
 
-function showLists({ spans, weak, devices, rangesKnown, eventsKnown }) {
+function showLists({ spans, weak, devices, rangesKnown, limited }) {
   const lacking = (weak ?? []).map(({ range, span, problem }) => [String(range), spans[span].startLabel, spans[span].endLabel, problem]);
-  showTable(byID("weak"), ["Range", "From", "To", "Problem"], lacking, rangesKnown ? "None." : "The ranges are not known.", `${rangesKnown} ${lacking}`);
+  showTable(byID("weak"), ["Range", "From", "To", "Problem"], lacking, limited ? WITHHELD : rangesKnown ? "None." : "The ranges are not known.", `${rangesKnown} ${lacking}`);
   showTable(byID("devices"), ["CPU ms/s", "Device"], (devices ?? []).map(({ name, path, millisPerSecond }) => [millisPerSecond, link(name, addressOf({ path }))]));
+}
+
+function showEvents() {
+  const { eventsKnown, limited } = shown, words = wordsOf(byID("event-filter").value.toLowerCase());
   const events = [...heatMap.events.values()].sort((a, b) => b.at - a.at).map(({ at, kind, node, range, span, reason }) =>
-    [formatTime(at), kind, node ? String(node) : "", range ? String(range) : "", span.start < span.end ? `${span.startLabel} to ${span.endLabel}` : "", reason]);
-  if (!eventsKnown) events.unshift(["", "", "", "", "", "The newest events are not known."]);
-  showTable(byID("events"), ["Time (UTC)", "Kind", "Node", "Range", "Keys", "Reason"], events, "None.", eventsKnown);
+    [formatTime(at), kind, node ? String(node) : "", range ? String(range) : "", span.start < span.end ? `${span.startLabel} to ${span.endLabel}` : "", reason])
+    .filter((row) => words.every((word) => row.join(" ").toLowerCase().includes(word)));
+  if (!eventsKnown && !limited) events.unshift(["", "", "", "", "", "The newest events are not known."]);
+  showTable(byID("events"), ["Time (UTC)", "Kind", "Node", "Range", "Keys", "Reason"], events, limited ? WITHHELD : "None.", `${eventsKnown} ${limited}`);
 }
 
 byID("login").addEventListener("submit", (submit) => {
@@ -164,6 +175,7 @@ byID("login").addEventListener("submit", (submit) => {
 });
 byID("logout").addEventListener("click", () => logOut());
 byID("node-filter").addEventListener("input", showNodes);
+byID("event-filter").addEventListener("input", showEvents);
 startSQLBox({ form: byID("sql-form"), stop: byID("sql-stop"), text: byID("sql"), status: byID("sql-status"), chartParent: byID("sql-chart"), table: byID("sql-result") });
 addEventListener("hashchange", showPage);
 showPage();

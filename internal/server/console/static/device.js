@@ -1,6 +1,6 @@
 // One device: its sensors' newest values, live plots of the chosen ones, and its work orders.
 
-import { lineChart, toPoint } from "./chart.js";
+import { OFF_SCALE, OFF_SCALE_NOTE, lineChart, setPoints, toPoint } from "./chart.js";
 import { addressOf } from "./place.js";
 import { contains, literal, onTyping, repeater, resultOf, rowsOf, shortened } from "./sql.js";
 import { MAX_TABLE_ROWS, byID, element, formatDate, link, showTable } from "./widgets.js";
@@ -8,7 +8,7 @@ import { MAX_TABLE_ROWS, byID, element, formatDate, link, showTable } from "./wi
 const EVERY_MS = 1000, LISTED_TEXTS = 20;
 const HOUR = 3600, DAY = 24 * HOUR;
 // Each window has its length and that of its buckets, in seconds.
-const WINDOWS = { "10 seconds": [10, 0.02], "minute": [60, 0.1], "5 minutes": [300, 1], "hour": [HOUR, 10], "8 hours": [8 * HOUR, 60], "day": [DAY, 300], "week": [7 * DAY, HOUR], "month": [31 * DAY, 3 * HOUR], "13 months": [397 * DAY, DAY], "10 years": [3653 * DAY, 7 * DAY] };
+const WINDOWS = { "10 seconds": [10, 0.02], "minute": [60, 0.1], "5 minutes": [300, 1], "10 minutes": [600, 2], "15 minutes": [900, 2], "hour": [HOUR, 10], "8 hours": [8 * HOUR, 60], "day": [DAY, 300], "week": [7 * DAY, HOUR], "month": [31 * DAY, 3 * HOUR], "13 months": [397 * DAY, DAY], "10 years": [3653 * DAY, 7 * DAY] };
 const USUAL_WINDOW = "hour", SHORTEST_WINDOW = 10;
 
 // windowOf takes a window's name, or any number of seconds. It gives undefined for anything else.
@@ -25,16 +25,36 @@ function formatAge(seconds) {
   return `${Math.round(seconds / length)} ${unit}`;
 }
 
-// fetchBuckets returns each bucket's time, and the mean, least and greatest of its finite values. undrawn says that there are others.
+const OVERFLOW = "22003";
+
+// fetchBuckets returns each bucket's time, and the mean, least and greatest of its values that are on the scale. If it has others,
+// there follow the least and the greatest of those that are finite, and whether any is not.
 async function fetchBuckets(from, step) {
-  const select = (filter) => `SELECT extract(epoch FROM time_bucket('${step} s', ts, timestamptz 'epoch')), ${["avg", "min", "max"].map((f) => `${f}(value) ${filter}`)} ${from}`;
-  const rows = await rowsOf(`${select("")} GROUP BY 1 ORDER BY 1`);
-  const spoiled = rows.filter((row) => row.some((text) => text !== null && toPoint(text) === null)).map(([at]) => Number(at));
-  if (!spoiled.length) return { rows, undrawn: false };
+  const select = (...figures) => `SELECT extract(epoch FROM time_bucket('${step} s', ts, timestamptz 'epoch')), ${figures} ${from}`;
+  const each = (functions, filter) => functions.map((f) => `${f}(value) ${filter}`);
   // A test of values reads single readings, so it covers only the time that needs it.
-  const finite = await rowsOf(`${select("FILTER (WHERE abs(value) < 'Infinity')")} AND ts >= to_timestamp(${spoiled[0]}) AND ts < to_timestamp(${spoiled.at(-1) + step}) GROUP BY 1`);
-  const mended = new Map(finite.map((row) => [row[0], row]));
-  return { rows: rows.map((row) => mended.get(row[0]) ?? row), undrawn: true };
+  const sifted = (during) => rowsOf(`${select(each(["avg", "min", "max"], `FILTER (WHERE abs(value) < ${OFF_SCALE})`),
+    each(["min", "max"], `FILTER (WHERE abs(value) >= ${OFF_SCALE} AND abs(value) < 'Infinity')`), "bool_or(abs(value) >= 'Infinity')")} ${during} GROUP BY 1 ORDER BY 1`);
+  let rows;
+  try {
+    rows = await rowsOf(`${select(each(["avg", "min", "max"], ""))} GROUP BY 1 ORDER BY 1`);
+  } catch (failure) {
+    if (failure.message.includes(OVERFLOW)) return sifted("");
+    throw failure;
+  }
+  const spoiled = rows.filter((row) => row.some((text) => !(Math.abs(text) < OFF_SCALE))).map(([at]) => Number(at));
+  if (!spoiled.length) return rows;
+  const mended = new Map((await sifted(`AND ts >= to_timestamp(${spoiled[0]}) AND ts < to_timestamp(${spoiled.at(-1) + step})`)).map((row) => [row[0], row]));
+  return rows.map((row) => mended.get(row[0]) ?? row);
+}
+
+const marksOf = ([at, , , , ...off]) => off.slice(0, 2).filter(Boolean).map((value) => ({ time: Number(at), value: Number(value), series: 1 }));
+
+// describe gives a bucket's mean, least or greatest. The last two include what is off the scale.
+function describe(row, series) {
+  if (!row) return "";
+  const values = [toPoint(row[series + 1]), ...(series ? marksOf(row).map(({ value }) => value) : [])].filter((value) => value !== null);
+  return values.length ? String((series === 1 ? Math.min : Math.max)(...values)) : "";
 }
 
 // An address has the end of its window as a date and time in UTC, and none while it follows the present.
@@ -47,7 +67,8 @@ class Plot {
     Object.assign(this, { sensor, onSelect });
     this.box = element("div", "", "plot");
     this.note = element("small", "");
-    this.box.appendChild(element("h2", sensor)).append(this.note);
+    this.closer = element("a", "Remove");
+    this.box.appendChild(element("h2", sensor)).append(this.note, this.closer);
     this.body = this.box.appendChild(element("div", ""));
     this.texts = this.box.appendChild(element("div", "", "table"));
   }
@@ -58,13 +79,15 @@ class Plot {
     const silent = until === null && newest !== null && newest < now - length;
     const end = this.end = until ?? Number(silent ? newest : Math.max(now, newest));
     const start = Math.floor((end - length) / step) * step;
-    const [{ rows, undrawn }, texts] = await Promise.all([
+    const [rows, texts] = await Promise.all([
       fetchBuckets(`${from("number")} AND ts >= to_timestamp(${start})`, step),
       source.kinds.includes("text") ? rowsOf(`SELECT ts, ${shortened("value", 1000)} ${from("text")} AND ts >= to_timestamp(${end - length}) ORDER BY ts DESC LIMIT ${LISTED_TEXTS + 1}`) : [],
     ]);
+    const marks = rows.flatMap(marksOf);
     const notes = [
       silent && `Nothing newer than ${formatDate(end)} UTC.`,
-      undrawn && "Readings that are NaN or infinite are not drawn.",
+      marks.length && `${OFF_SCALE_NOTE} The mean leaves it out.`,
+      rows.some((row) => row[6] === "t") && "Readings that are NaN or infinite are not drawn.",
       texts.length > LISTED_TEXTS && `Only the newest ${LISTED_TEXTS} texts are listed.`,
     ];
     Object.assign(this.note, { className: "", textContent: notes.filter(Boolean).join(" ") });
@@ -72,8 +95,9 @@ class Plot {
     this.body.hidden = !rows.length;
     this.box.dataset.points = rows.length;
     if (!rows.length) return;
-    this.chart ??= lineChart(this.body, ["mean", "least", "greatest"], { fromZero: false, describe: (n) => String(n ?? ""), band: true, step, onSelect: (...times) => this.onSelect(...times, this.end) });
-    this.chart.setData(rows[0].map((_, i) => rows.map((row) => toPoint(row[i]))));
+    this.chart ??= lineChart(this.body, ["mean", "least", "greatest"], { fromZero: false, describe: (_n, series, at) => describe(this.rows?.[at], series), band: true, step, onSelect: (...times) => this.onSelect(...times, this.end) });
+    this.rows = rows;
+    setPoints(this.chart, [0, 1, 2, 3].map((i) => rows.map((row) => toPoint(row[i]))), marks);
     this.chart.setScale("x", { min: start, max: end });
   }
 
@@ -146,6 +170,7 @@ export class DeviceView {
       ...place.plotted.map((sensor) => {
         if (!this.plots.has(sensor)) byID("plots").append(this.plots.set(sensor, new Plot(sensor, (...times) => this.zoom(...times))).get(sensor).box);
         const plot = this.plots.get(sensor);
+        plot.closer.href = addressOf({ ...place, plotted: place.plotted.filter((other) => other !== sensor) });
         return plot.refresh(source, windowOf(byID("window").value), fromUntil(place.until)).catch(({ message }) => Object.assign(plot.note, { textContent: message, className: "problem" }));
       }),
     ]);

@@ -18,7 +18,7 @@ export class HeatMap {
   gaps = [];
 
   constructor(canvas, detail) {
-    this.canvas = canvas;
+    Object.assign(this, { canvas, detail });
     // It has no size while another page is shown.
     new ResizeObserver(() => {
       if (!this.ranges) return;
@@ -34,6 +34,8 @@ export class HeatMap {
 
   update(overview) {
     const { spans, now } = overview;
+    // What was fetched before the user was limited to plants is not theirs to see.
+    if (overview.limited) for (const kept of [this.cells, this.events]) kept.clear();
     for (const [at, i, load] of overview.heat ?? []) this.cells.set(`${at} ${spans[i].start}`, { at, span: spans[i], load });
     for (const event of overview.events ?? []) {
       this.events.set(`${event.at} ${event.node} ${event.range} ${event.reason}`, { ...event, span: spans[event.span] });
@@ -41,6 +43,7 @@ export class HeatMap {
     for (const kept of [this.cells, this.events]) {
       for (const [key, { at }] of kept) if (at < now - LONGEST_SECONDS) kept.delete(key);
     }
+    if (overview.limited) this.detail.textContent = "";
     this.step = overview.heatStep;
     // What this page has fetched while every node answered stays complete.
     if (!(overview.completeFrom <= this.fetchedUntil)) this.gaps.push([this.fetchedUntil ?? 0, overview.completeFrom]);
@@ -71,7 +74,7 @@ export class HeatMap {
     // Marks of one moment and place stand in a row, with the newest at that moment.
     const placed = new Set(), slot = ({ x, y }) => `${Math.round(x / MARK_SIZE)} ${Math.round(y / MARK_SIZE)}`;
     for (const mark of this.marks.sort((a, b) => b.event.at - a.event.at)) {
-      for (let shifts = 0; shifts < MAX_SHIFTS && placed.has(slot(mark)); shifts++) mark.x -= MARK_SIZE;
+      for (let shifts = 0; shifts < MAX_SHIFTS && mark.x > LEFT + MARK_SIZE && placed.has(slot(mark)); shifts++) mark.x -= MARK_SIZE;
       placed.add(slot(mark));
     }
   }

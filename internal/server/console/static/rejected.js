@@ -1,7 +1,7 @@
-// Rejected readings: how many there are for each reason, and the newest that match a filter.
+// Rejected readings: how many there are for each reason, and the newest that hold every word of a filter.
 
 import { contains, identifier, literal, onTyping, repeater, rowsOf, shortened } from "./sql.js";
-import { MAX_TABLE_ROWS, formatNumber, showTable } from "./widgets.js";
+import { MAX_TABLE_ROWS, formatNumber, showTable, wordsOf } from "./widgets.js";
 
 const EVERY_MS = 15_000;
 const TABLES_AT_ONCE = 50, MAX_REASONS = 10;
@@ -27,7 +27,7 @@ export class RejectedList {
 async function fetchRejected(filter) {
   const tables = (await rowsOf("SELECT name FROM shoal.definitions WHERE kind = 'rejected'")).flat();
   const matching = (table) => `FROM ${identifier(table)} AS r (plant, line, device, sensor, ts, value, reason, received_at)
-    WHERE ${contains(`concat_ws('/', ${literal(table)}, plant, line, device, sensor, reason)`, filter)}`;
+    WHERE ${["", ...wordsOf(filter)].map((word) => contains(`concat_ws('/', ${literal(table)}, plant, line, device, sensor, reason)`, word)).join(" AND ")}`;
   const counts = new Map(), newest = [];
   for (let first = 0; first < tables.length; first += TABLES_AT_ONCE) {
     const union = (query) => tables.slice(first, first + TABLES_AT_ONCE).map((table) => `(${query(table)})`).join(" UNION ALL ");

@@ -8,7 +8,7 @@ export const identifier = (name) => `"${name.replaceAll('"', '""')}"`;
 // shortened is an expression's text, which ends in dots if it is cut.
 export const shortened = (expression, length) => `left(${expression}::text, ${length}) || CASE WHEN length(${expression}::text) > ${length} THEN '…' ELSE '' END`;
 
-// contains is a condition that an expression holds a text, in any case. The C collation folds only ASCII, so each letter lists its forms.
+// contains is a condition that an expression holds a text, in any case. Until an upgrade is finalized ILIKE folds only ASCII, so each letter lists its forms.
 export function contains(expression, text) {
   const forms = (letter) => new Set([letter, letter.toLowerCase(), letter.toUpperCase()].map((form) => form.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")));
   return text ? `${expression} ~ ${literal([...text].map((letter) => `(?:${[...forms(letter)].join("|")})`).join(""))}` : "true";

@@ -1,7 +1,7 @@
 // The SQL box, which charts a result whose first column is a time. It runs one text at a time.
 
 import { fetchTicket, runOnce } from "./api.js";
-import { lineChart, toPoint } from "./chart.js";
+import { OFF_SCALE_NOTE, lineChart, setPoints, toPoint } from "./chart.js";
 import { element, showTable } from "./widgets.js";
 
 const MAX_SERIES = 16;
@@ -84,7 +84,8 @@ function draw(parent, { series, times, overwritten, undrawn }) {
   const describe = (_n, i, at) => shown[i].points.get(times[at]) ?? "";
   const chart = lineChart(parent, shown.map(({ label }) => label), { fromZero: false, describe });
   // A line is broken at a NULL, but not at a time that only other series have.
-  chart.setData([times, ...shown.map(({ points }) => times.map((at) => (points.has(at) ? toPoint(points.get(at)) : undefined)))]);
+  const marked = setPoints(chart, [times, ...shown.map(({ points }) => times.map((at) => (points.has(at) ? toPoint(points.get(at)) : undefined)))]);
+  if (marked) parent.append(element("p", OFF_SCALE_NOTE, "empty"));
   if (series.length > shown.length) parent.append(element("p", `Only the first ${MAX_SERIES} of ${series.length} series are drawn.`, "empty"));
   if (overwritten) parent.append(element("p", "Some rows share a series and a time, and only the last of them is drawn.", "empty"));
   if (undrawn) parent.append(element("p", "Some rows are not drawn, since a value is NaN or infinite, or a time has no place on the axis.", "empty"));
@@ -107,23 +108,38 @@ function parseTime(text, category) {
   return date ? Date.parse(`${date}T${time}${hours}${minutes}`) / 1000 + Number(fraction) : NaN;
 }
 
-// pivot makes a series of each number column, for each value of the text columns.
+// keysOf lists the columns that tell series apart: texts, booleans, and numbers that are grouped by. Where that leaves rows
+// with one time, as a view or a subquery may, the column of whole numbers with the fewest values that parts them is one too.
+function keysOf(columns, rows) {
+  const positions = (test) => [...columns.keys()].filter((i) => i > 0 && test(columns[i], i));
+  const count = (keys) => new Set(rows.map((row) => JSON.stringify(keys.map((i) => row[i])))).size;
+  const keys = positions(({ category, grouped }) => category === "S" || category === "B" || (grouped && category !== "D"));
+  const numbers = positions(({ category }, i) => category === "N" && !keys.includes(i));
+  if (!numbers.length) return keys.filter((i) => columns[i].category !== "N");
+  if (numbers.length < 2 || count([0, ...keys]) === rows.length) return keys;
+  const parting = numbers.filter((i) => rows.every((row) => /^-?\d+$/.test(row[i] ?? 0)) && count([0, ...keys, i]) === rows.length);
+  return [...keys, ...parting.sort((a, b) => count([a]) - count([b])).slice(0, 1)];
+}
+
+// pivot makes a series of each other number column, for each value of the keys.
 function pivot(columns, rows) {
   const series = new Map(), times = new Set();
   let overwritten = false, undrawn = false;
   if (!holdsTimes(columns, rows)) return { series: [] };
   const names = columns.map(({ name }, i) => (columns.filter((other) => other.name === name).length > 1 ? `${name} (column ${i + 1})` : name));
+  const keys = keysOf(columns, rows);
+  const labelOf = (value, i) => `${columns[i].category === "S" ? "" : `${names[i]} `}${value === "" ? "''" : value ?? "NULL"}`;
   for (const row of rows) {
     const at = parseTime(row[0], columns[0].category);
     const timeless = row[0] === null || Number.isNaN(at);
     undrawn ||= timeless;
     if (timeless) continue;
     times.add(at);
-    const labels = row.filter((_, i) => i > 0 && columns[i].category === "S");
+    const labels = keys.map((i) => row[i]);
     columns.forEach(({ category }, i) => {
-      if (i === 0 || category !== "N") return;
+      if (i === 0 || category !== "N" || keys.includes(i)) return;
       const key = JSON.stringify([i, labels]);
-      if (!series.has(key)) series.set(key, { label: [...labels, names[i]].join(" "), points: new Map() });
+      if (!series.has(key)) series.set(key, { label: [...keys.map((each) => labelOf(row[each], each)), names[i]].join(" "), points: new Map() });
       const { points } = series.get(key);
       overwritten ||= points.has(at);
       undrawn ||= row[i] !== null && toPoint(row[i]) === null;

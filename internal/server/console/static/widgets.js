@@ -8,6 +8,7 @@ export function element(tag, text, className = "") {
 
 export const byID = (id) => document.getElementById(id);
 export const link = (text, href) => Object.assign(element("a", text), { href });
+export const wordsOf = (text) => text.split(/\s+/).filter(Boolean);
 
 export const formatDate = (seconds) => new Date(seconds * 1000).toISOString().slice(0, 19).replace("T", " ");
 export const formatNumber = (n) => n.toLocaleString("en", Math.abs(n) < 0.1 ? { maximumSignificantDigits: 1 } : { maximumFractionDigits: Math.abs(n) < 10 ? 1 : 0 });
