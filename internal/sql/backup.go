@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/sql/bind"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/sequence"
 	"shoal/internal/sql/settings"
@@ -16,6 +17,11 @@ import (
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
+
+// KeepsOldFunctions implements system.BackupSource.
+func (x *execution) KeepsOldFunctions(view *catalog.View) bool {
+	return bind.KeepsOldFunctions(x.catalog, view)
+}
 
 // NextValues implements system.BackupSource. A snapshot can show a row and not yet the change of the
 // counter that numbered it. So this learns the newest versions from deletions that must fail, since

@@ -32,7 +32,7 @@ func TestCookbookIsRightForSignalsThatReportOnChange(t *testing.T) {
 		{"Counter increase", "* FROM q", "2025-01-10 12:00:00+00|7"},
 		{"Time in state", "* FROM q", "d01|23:10:00|00:49:00|0\nd02|1 day|00:00:00|0"},
 		{"Per work order", "* FROM q", "a|44|90\nb|95|95"},
-		{"Per shift", "round((1 - availability) * 2 * 8 * 60), count(*) FROM q GROUP BY 1 ORDER BY 1", "0|9\n1|1"},
+		{"Per shift", "round((1 - availability) * (1 - unknown) * 2 * 8 * 60), round(unknown * 2 * 8 * 60), count(*) FROM q GROUP BY 1, 2 ORDER BY 1, 2", "0|0|9\n1|49|1"},
 	} {
 		_, section, _ := strings.Cut(string(page), "\n## "+c.heading)
 		section, _, _ = strings.Cut(section, "\n## ")

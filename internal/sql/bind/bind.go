@@ -135,6 +135,9 @@ type binder struct {
 	stored bool
 	// widths limits the columns of the relations that the enclosing view reads.
 	widths map[string]int
+	// view is the one whose text is being bound, if any. keptOld is set once that has needed a function as it was before version 7.
+	view    *catalog.View
+	keptOld bool
 	// views are the views being expanded, outermost first.
 	views []string
 	// uses collects the relations that source itself names, for View.Uses.
@@ -157,6 +160,8 @@ type binder struct {
 	// functions holds one pointer for each function, so that equal calls compare equal.
 	functions        map[string]*builtin.Function
 	relations, withs int
+	// withDepth counts the queries of WITH that are being bound, one within the other.
+	withDepth int
 	// sharedIDs holds the ids of the Fixed Withs. parsed keeps stored trees, which are in its keys.
 	sharedIDs map[sharedKey]int
 	origins   map[originKey]int
@@ -227,10 +232,13 @@ func (b *binder) inStored(text string, widths map[string]int, bind func(tree *pg
 		b.check(nowhere, err)
 		b.parsed[key] = tree
 	}
-	outerStored, outerWidths := b.stored, b.widths
+	outerStored, outerWidths, outerView := b.stored, b.widths, b.view
 	b.stored, b.widths = true, widths
+	if key.view != "" {
+		b.view = b.catalog.Views[key.view]
+	}
 	bind(tree)
-	b.stored, b.widths = outerStored, outerWidths
+	b.stored, b.widths, b.view = outerStored, outerWidths, outerView
 }
 
 // nowhere is the location of something that has none.

@@ -69,6 +69,9 @@ func (b *binder) resolveCall(node *pg.FuncCall, s *scope) (*builtin.Function, []
 	name, setsBefore := names[len(names)-1], len(s.level.sets)
 	args, argNames := b.arguments(node, s)
 	f, err := b.findFunction(at, names, typesOf(args), argNames)
+	if err == nil && !collatesAsC(node.Args...) {
+		f = b.revised(f, args)
+	}
 	// A call of a type's name is a cast.
 	if wanted, isType := types.Named(name); err != nil && isType && len(args) == 1 && wanted != types.Unknown {
 		if args[0].ResultType() == types.Unknown && wanted.Category() == types.DateTimeCategory {

@@ -13,6 +13,7 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // newDefiner returns a binder for a statement of which a part is kept as text.
@@ -68,9 +69,10 @@ func Missing(c catalog.Column) (_ plan.Node, err error) {
 func View(c *catalog.Catalog, source *parse.Statement, node *pg.ViewStmt, evaluate Evaluate) (_ *catalog.View, err error) {
 	defer catch(&err)
 	b, name := newDefiner(c, source), node.View.Relname
-	b.views, b.widths = []string{name}, b.seenColumns(node.Options)
+	view := &catalog.View{Name: name, Uses: b.uses, Revised: c.ClusterVersion >= version.V7}
+	b.views, b.view, b.widths = []string{name}, view, b.viewOptions(node.Options, view)
 	r := b.finish(b.query(node.Query.GetSelectStmt(), nil))
-	view := &catalog.View{Name: name, Columns: describe(b.rename(nowhere, "view", name, r.columns, node.Aliases)), Uses: b.uses}
+	view.Columns = describe(b.rename(nowhere, "view", name, r.columns, node.Aliases))
 	excerpt, err := source.Body()
 	b.check(nowhere, err)
 	view.Query = b.keptText(excerpt, evaluate)
@@ -94,11 +96,18 @@ func Prepared(c *catalog.Catalog, source *parse.Statement, node *pg.PrepareStmt,
 	return b.keptText(excerpt, evaluate), nil
 }
 
-// seenColumns returns the widths that a view's options give its relations.
-func (b *binder) seenColumns(options []*pg.Node) map[string]int {
+// viewOptions applies a view's options, and returns the widths that they give its relations.
+func (b *binder) viewOptions(options []*pg.Node, view *catalog.View) map[string]int {
 	widths := map[string]int{}
 	for _, item := range options {
 		option := item.GetDefElem()
+		if option.Defnamespace == "" && option.Defname == catalog.FunctionsOption {
+			if option.Arg.GetString_().GetSval() != catalog.UnrevisedRelease {
+				b.fail(option.Location, pgerrcode.InvalidParameterValue, "%s can only be '%s'", option.Defname, catalog.UnrevisedRelease)
+			}
+			view.Revised = false
+			continue
+		}
 		if option.Defnamespace != catalog.SeenColumnsOption {
 			b.refuse(nowhere, "an option of a view")
 		}

@@ -17,6 +17,10 @@ import (
 // expr binds a scalar expression. The result may be pending.
 func (b *binder) expr(node *pg.Node, s *scope) plan.Expr {
 	b.step()
+	return s.level.spelled(node, b.plainExpr(node, s))
+}
+
+func (b *binder) plainExpr(node *pg.Node, s *scope) plan.Expr {
 	switch n := node.Node.(type) {
 	case *pg.Node_AConst:
 		return b.constant(n.AConst, s)

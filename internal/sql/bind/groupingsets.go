@@ -53,10 +53,32 @@ func (b *binder) groupingSets(node *pg.Node, q *selection) (sets []groupingSet) 
 	return sets
 }
 
+// spelled keeps apart what PostgreSQL takes for different keys of grouping sets, though they are bound alike, such as the
+// two forms of CASE. It marks them with calls of COALESCE that have one argument.
+func (l *level) spelled(node *pg.Node, e plan.Expr) plan.Expr {
+	if l == nil || !l.hasSets || slices.Contains([]string{"WHERE", "FILTER", aggregateClause}, l.clause.name) {
+		return e
+	}
+	marks := 0
+	switch kind := node.GetAExpr().GetKind(); {
+	case node.GetCaseExpr().GetArg() != nil, node.GetNullTest().GetNulltesttype() == pg.NullTestType_IS_NOT_NULL,
+		kind == pg.A_Expr_Kind_AEXPR_IN && lastName(node.GetAExpr().Name) == "<>", kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN,
+		kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM, node.GetSubLink().GetSubLinkType() == pg.SubLinkType_ALL_SUBLINK:
+		marks = 1
+	case node.GetBooleanTest() != nil, kind == pg.A_Expr_Kind_AEXPR_NULLIF:
+		// These can equal one of those above.
+		marks = 2
+	}
+	for range marks {
+		e = &plan.Coalesce{Args: []plan.Expr{e}}
+	}
+	return e
+}
+
 // distinguish returns the key for an expression, which is the target at a position unless that
 // is negative. Two targets with one expression are two keys, as one set can have just one of them.
 func (q *selection) distinguish(key plan.Expr, position int) plan.Expr {
-	if !slices.ContainsFunc(q.node.GroupClause, func(item *pg.Node) bool { return item.GetGroupingSet() != nil }) {
+	if !q.scope.level.hasSets {
 		return key
 	}
 	if position < 0 {

@@ -37,7 +37,11 @@ func (b *binder) operation(node *pg.A_Expr, s *scope) plan.Expr {
 	case node.Lexpr.GetRowExpr() != nil && node.Rexpr.GetRowExpr() != nil:
 		return b.compareRows(at, symbol, b.exprs(b.fields(node.Lexpr), s), b.exprs(b.fields(node.Rexpr), s))
 	}
-	return b.operator(at, symbol, b.expr(node.Lexpr, s), b.expr(node.Rexpr, s))
+	operands := []plan.Expr{b.expr(node.Lexpr, s), b.expr(node.Rexpr, s)}
+	if collatesAsC(node.Lexpr, node.Rexpr) {
+		return b.applyOperator(at, b.resolveOperator(at, symbol, typesOf(operands)...), operands)
+	}
+	return b.operator(at, symbol, operands...)
 }
 
 func (b *binder) resolveOperator(at int32, symbol string, operands ...types.Type) *builtin.Function {
@@ -48,7 +52,10 @@ func (b *binder) resolveOperator(at int32, symbol string, operands ...types.Type
 
 // operator applies a prefix or infix operator.
 func (b *binder) operator(at int32, symbol string, operands ...plan.Expr) plan.Expr {
-	f := b.resolveOperator(at, symbol, typesOf(operands)...)
+	return b.applyOperator(at, b.revised(b.resolveOperator(at, symbol, typesOf(operands)...), operands), operands)
+}
+
+func (b *binder) applyOperator(at int32, f *builtin.Function, operands []plan.Expr) plan.Expr {
 	if f.Comparison == 0 {
 		return b.apply(at, f, operands)
 	}
@@ -292,6 +299,9 @@ func (b *binder) quantified(node *pg.A_Expr, s *scope) plan.Expr {
 	f := b.resolveOperator(at, lastName(node.Name), subject.ResultType(), element)
 	if f.Result != types.Bool {
 		b.fail(at, pgerrcode.WrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")
+	}
+	if !collatesAsC(node.Lexpr, node.Rexpr) {
+		f = b.revised(f, nil)
 	}
 	result := &plan.Quantified{
 		All:   node.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL,

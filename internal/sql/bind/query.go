@@ -77,7 +77,9 @@ func (b *binder) failTooManyColumns(at int32) {
 
 // cte is one query of WITH.
 type cte struct {
-	node *pg.CommonTableExpr
+	// deepestUse is the greatest binder.withDepth at which it has been used.
+	deepestUse int
+	node       *pg.CommonTableExpr
 	// scope is where it was defined.
 	scope *scope
 	// first is its first binding, which its first use takes.
@@ -124,6 +126,8 @@ func (b *binder) with(node *pg.WithClause, outer *scope) *scope {
 }
 
 func (b *binder) bindCTE(c *cte) relation {
+	b.withDepth++
+	defer func() { b.withDepth-- }()
 	if c.recursive {
 		if r, ok := b.recursiveUnion(c); ok {
 			return r
@@ -148,7 +152,7 @@ func (s *scope) cte(name string) *cte {
 
 func (b *binder) useCTE(c *cte) relation {
 	firstUse := !c.used
-	c.used = true
+	c.used, c.deepestUse = true, max(c.deepestUse, b.withDepth)
 	switch {
 	case c.unfinished:
 		b.failUnfinished(c)

@@ -61,7 +61,7 @@ func (b *binder) recursiveUnion(c *cte) (_ relation, recursive bool) {
 		ID: previous.id, All: node.All, Columns: plan.Map(wanted, b.newColumn),
 		Initial: initial.node, Step: b.withExprs(step, b.coerceAll(at, exprs, wanted)).node,
 	}
-	b.checkLinear(c, recursion)
+	b.checkLinear(c, recursion, previous.deepestUse > b.withDepth)
 	r := named(recursion, plan.Map(initial.columns, func(c column) string { return c.name }))
 	if node.WithClause != nil {
 		r.node = outer.materialize(r.node)
@@ -70,7 +70,8 @@ func (b *binder) recursiveUnion(c *cte) (_ relation, recursive bool) {
 }
 
 // checkLinear checks that a step gives the same rows from those of one turn as it would from all.
-func (b *binder) checkLinear(c *cte, n *plan.Recursion) {
+// PostgreSQL checks only the text, so it allows more of a step that reads them through a WITH of its own.
+func (b *binder) checkLinear(c *cte, n *plan.Recursion, throughWith bool) {
 	isPrevious := func(node plan.Node) bool {
 		scan, ok := node.(*plan.WithScan)
 		return ok && scan.ID == n.ID
@@ -106,10 +107,11 @@ func (b *binder) checkLinear(c *cte, n *plan.Recursion) {
 			references++
 		}
 	}}.WalkNode(n.Step)
-	if references > 1 && c.node.Ctequery.GetSelectStmt().Rarg.WithClause != nil {
-		b.refuse(c.node.Location, "using the recursive query %q more than once through WITH", c.node.Ctename)
-	}
-	if references != 1 || !reaches(n.Step) {
+	switch {
+	case references == 1 && reaches(n.Step):
+	case throughWith:
+		b.refuse(c.node.Location, "using the recursive query %q through WITH, other than once and in a plain or inner join,", c.node.Ctename)
+	default:
 		b.fail(c.node.Location, pgerrcode.InvalidRecursion,
 			"recursive reference to query %q must appear once, and not within a subquery, an outer join, EXCEPT or an aggregate", c.node.Ctename)
 	}

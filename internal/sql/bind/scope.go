@@ -55,6 +55,8 @@ type level struct {
 	// fromCall is the function that an item of FROM consists of.
 	fromCall *pg.FuncCall
 	clause   clause
+	// hasSets says that GROUP BY has ROLLUP, CUBE or GROUPING SETS.
+	hasSets bool
 	// items counts those of FROM.
 	items         int
 	aggregates    []plan.AggregateCall

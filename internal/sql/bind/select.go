@@ -42,6 +42,7 @@ func (b *binder) clauses(node *pg.SelectStmt, outer *scope) *selection {
 	s.level.windowDefinitions = b.windowClause(node.WindowClause)
 	from := b.fromClause(node.FromClause, nil, s)
 	s.namespace = from.namespace
+	s.level.hasSets = slices.ContainsFunc(node.GroupClause, func(item *pg.Node) bool { return item.GetGroupingSet() != nil })
 	q := &selection{node: node, scope: s, sets: []groupingSet{nil}}
 	q.targets = b.targetList(node.TargetList, s.in(listClause("SELECT")))
 	q.visible = len(q.targets)
@@ -109,8 +110,7 @@ func (b *binder) selectQuery(node *pg.SelectStmt, outer *scope) relation {
 // Under EXISTS, PostgreSQL then computes nothing else of it.
 func (q *selection) hasRowIfInputHas() bool {
 	l := q.scope.level
-	return q.node.LimitOffset == nil && q.having == nil && l.gapFill == nil && len(l.aggregates)+len(l.groupingCalls)+len(l.windows)+len(l.sets) == 0 &&
-		!slices.ContainsFunc(q.node.GroupClause, func(item *pg.Node) bool { return item.GetGroupingSet() != nil })
+	return q.node.LimitOffset == nil && q.having == nil && l.gapFill == nil && len(l.aggregates)+len(l.groupingCalls)+len(l.windows)+len(l.sets) == 0 && !l.hasSets
 }
 
 // computeLate adds columns to the sorted rows. As in PostgreSQL, they are also computed for those that OFFSET skips.

@@ -101,6 +101,7 @@ func (b *binder) windowFunction(node *pg.FuncCall, s *scope) (call plan.WindowCa
 			argTypes[0] = common
 		}
 		signature, ok = call.Func.Resolve(argTypes)
+		call.Func = b.overGaps(call.Func, signature.Result)
 	}
 	if !ok {
 		b.failUndefinedFunction(at, name, args)

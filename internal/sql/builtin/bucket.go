@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -48,15 +49,13 @@ func bucketFunctions() []*definition {
 			return g, err
 		}),
 	}
-	for _, d := range timeBucket("(bucket_width interval, ts timestamptz, timezone text, origin timestamptz=null, offset interval=null) timestamptz", zonedBuckets) {
-		all = append(all, d.takingNulls())
-	}
+	all = append(all, zonedTimeBucket(types.Timestamptz, fromFirstOfMonth)...)
 	for _, t := range timestampTypes {
 		all = append(all, dateTrunc(t), bucketing(typed("date_bin(interval, %s, %[1]s) %[1]s", t), dateBins))
 	}
 	for _, t := range []types.Type{types.Timestamp, types.Timestamptz, types.Date} {
 		for _, more := range []string{"", ", origin %[1]s", ", offset interval"} {
-			all = append(all, timeBucket(typed("(bucket_width interval, ts %s"+more+") %[1]s", t), timeBuckets)...)
+			all = append(all, timeBucket(typed("(bucket_width interval, ts %s"+more+") %[1]s", t), fromFirstOfMonth(timeBuckets))...)
 		}
 	}
 	for _, t := range integerTypes {
@@ -71,6 +70,50 @@ func bucketFunctions() []*definition {
 			next, err := checkedInt(t, next, ok)
 			return optional(types.NewInt(next), err == nil), nil
 		}))
+	}
+	return all
+}
+
+// originFunctions returns those of the revision WholeOrigins. With a time zone, the origin may be a time on its clock.
+func originFunctions() []*definition {
+	all := slices.Concat(zonedTimeBucket(types.Timestamptz, same[gridFunc]), zonedTimeBucket(types.Timestamp, same[gridFunc]))
+	for _, t := range []types.Type{types.Timestamp, types.Timestamptz, types.Date} {
+		all = append(all, timeBucket(typed("(bucket_width interval, ts %s, origin %[1]s) %[1]s", t), timeBuckets)...)
+	}
+	return all
+}
+
+// fromFirstOfMonth keeps only the month of an origin, if the width is months.
+func fromFirstOfMonth(gridOf gridFunc) gridFunc {
+	return func(env *Env, args []types.Value) (grid, error) {
+		g, err := gridOf(env, args)
+		if g.months != 0 && types.IsFinite(g.origin) {
+			g.origin -= timeOf(g.origin) + int64(types.CivilOf(dateOf(g.origin)).Day-1)*types.Day
+		}
+		return g, err
+	}
+}
+
+func zonedTimeBucket(origin types.Type, adapt func(gridFunc) gridFunc) []*definition {
+	const parameters = "(bucket_width interval, ts timestamptz, timezone text, origin %s=null, offset interval=null) timestamptz"
+	all := timeBucket(typed(parameters, origin), adapt(func(env *Env, args []types.Value) (grid, error) {
+		g, err := newGrid(args[0].Interval())
+		if err != nil {
+			return g, err
+		}
+		g.zone, err = env.zoneNamed(args[2].Text())
+		switch {
+		case args[3].IsNull():
+		case origin == types.Timestamp:
+			g.origin = args[3].Int()
+		default:
+			g.origin = g.zone.ToLocal(args[3].Int())
+		}
+		g.offset = args[4].Interval()
+		return g, err
+	}))
+	for _, d := range all {
+		d.takingNulls()
 	}
 	return all
 }
@@ -191,19 +234,6 @@ func timeBuckets(_ *Env, args []types.Value) (grid, error) {
 		g.origin = asTimestamp(args[2])
 	}
 	return g, nil
-}
-
-func zonedBuckets(env *Env, args []types.Value) (grid, error) {
-	g, err := newGrid(args[0].Interval())
-	if err != nil {
-		return g, err
-	}
-	g.zone, err = env.zoneNamed(args[2].Text())
-	if !args[3].IsNull() {
-		g.origin = g.zone.ToLocal(args[3].Int())
-	}
-	g.offset = args[4].Interval()
-	return g, err
 }
 
 func dateBins(_ *Env, args []types.Value) (grid, error) {

@@ -189,7 +189,7 @@ func NamesThePresent(text string) bool {
 	if !strings.ContainsAny(text, "oOyY") {
 		return false
 	}
-	text = lower(text)
+	text = asciiLetters.lower(text)
 	return slices.ContainsFunc([]string{"now", "today", "yesterday", "tomorrow"}, func(word string) bool { return strings.Contains(text, word) })
 }
 
@@ -222,7 +222,7 @@ func (e *Env) resolveRelativeDate(text string) string {
 	if strings.EqualFold(strings.TrimSpace(text), "now") {
 		return types.Format(types.Timestamptz, types.NewTimestamp(e.Now), e.Zone)
 	}
-	folded := lower(text)
+	folded := asciiLetters.lower(text)
 	for i, name := range [...]string{"yesterday", "today", "tomorrow"} {
 		if before, after, found := strings.Cut(folded, name); found {
 			return types.Format(types.Date, types.NewDate(e.today()+int64(i)-1), nil) + " " + before + after

@@ -43,13 +43,13 @@ func parseTemplate(template string) (pieces []templatePiece, _ error) {
 	for template != "" {
 		match := templateField.FindStringSubmatch(template)
 		template = template[len(match[0]):]
-		if strings.HasPrefix(upper(match[2]), "TZ") {
+		if strings.HasPrefix(asciiLetters.upper(match[2]), "TZ") {
 			// An offset takes no ordinal suffix.
 			match[3] = ""
 		}
 		pieces = append(pieces, templatePiece{
-			keyword: upper(match[2]), written: match[2], ordinal: match[3],
-			unpadded: upper(match[1]) == "FM", translated: upper(match[1]) == "TM", quoted: match[4] != "",
+			keyword: asciiLetters.upper(match[2]), written: match[2], ordinal: match[3],
+			unpadded: asciiLetters.upper(match[1]) == "FM", translated: asciiLetters.upper(match[1]) == "TM", quoted: match[4] != "",
 			literal: backslashEscape.ReplaceAllString(match[4]+match[5], "$1"),
 		})
 	}
@@ -168,10 +168,10 @@ func (p templatePiece) appendWord(dst []byte, word string, width int) []byte {
 // inCaseOf returns word in capitals or in small letters, if model is all in those.
 func inCaseOf(model, word string) string {
 	switch model {
-	case upper(model):
-		return upper(word)
-	case lower(model):
-		return lower(word)
+	case asciiLetters.upper(model):
+		return asciiLetters.upper(word)
+	case asciiLetters.lower(model):
+		return asciiLetters.lower(word)
 	}
 	return word
 }

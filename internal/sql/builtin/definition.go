@@ -20,6 +20,8 @@ type definition struct {
 	variadic bool
 	// specialize, if set, completes a function whose code depends on its types.
 	specialize func(f *Function)
+	// revision is 0 for those of registry.
+	revision Revision
 }
 
 // registry returns the overloads of every function and operator, by name.
@@ -27,9 +29,9 @@ var registry = sync.OnceValue(func() map[string][]*definition {
 	byName := map[string][]*definition{}
 	for _, d := range slices.Concat(
 		comparisons(), arithmetic(), modifierFunctions(), dateArithmetic(), dateFunctions(), dateFields(), bucketFunctions(),
-		mathsFunctions(), textFunctions(), quotingFunctions(), likeFunctions(), regexpFunctions(), arrayFunctions(), seriesFunctions(),
+		mathsFunctions(), textFunctions(), quotingFunctions(), likeFunctions(), asciiLetters.functions(), arrayFunctions(), seriesFunctions(),
 		frameFunctions(), vectorFunctions(), jsonFunctions(), templateFunctions(), numberTemplateFunctions(), sessionFunctions(), catalogFunctions(), idFunctions(),
-		recordFunctions(), areaFunctions(), counterFunctions(), stateFunctions(), []*definition{unnestPoints()},
+		recordFunctions(), areaFunctions(), counterFunctions(), stateFunctions(), interpolatedFunctions(false), []*definition{unnestPoints()},
 	) {
 		byName[d.Name] = append(byName[d.Name], d)
 	}

@@ -39,6 +39,7 @@ type patternKey struct {
 	located bool
 	// continued asks for the pattern as a group after any one character, which is there for anchors to see.
 	continued bool
+	letters   alphabet
 }
 
 // memo remembers a few results of a costly function.

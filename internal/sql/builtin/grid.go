@@ -18,7 +18,7 @@ const (
 )
 
 // grid marks times on a zone's wall clock, either months or micros apart. The marks start
-// at origin, moved by offset.
+// at origin, moved by offset. A month that lacks the origin's day has its mark on its last.
 //
 // A bucket runs from one edge to the next, so buckets tile time and keep its order. An edge
 // is an instant at which the wall clock shows a mark, with two exceptions:
@@ -96,11 +96,25 @@ func (g grid) mark(local int64) (int64, error) {
 		return 0, err
 	}
 	month, _ := bucketStart(monthNumber(local), monthNumber(g.origin)+int64(g.offset.Months), g.months)
-	first, ok := types.MultiplyInts(types.Civil{Month: time.January + time.Month(month), Day: 1}.Days(), types.Day)
+	mark, ok := g.originIn(month)
+	if ok && mark > local {
+		mark, ok = g.originIn(month - g.months)
+	}
 	if !ok {
 		return outOfRange()
 	}
-	return types.AddToTimestamp(first, intoMonth, nil)
+	return types.AddToTimestamp(mark, intoMonth, nil)
+}
+
+// originIn returns the origin's day and time in the month with a number, and reports whether that fits.
+func (g grid) originIn(month int64) (int64, bool) {
+	c := types.Civil{Month: time.January + time.Month(month), Day: 1}
+	if day := types.CivilOf(dateOf(g.origin)).Day; day > 1 {
+		c.Day = min(day, c.MonthLength())
+	}
+	midnight, multiplied := types.MultiplyInts(c.Days(), types.Day)
+	mark, added := types.AddInts(midnight, timeOf(g.origin))
+	return mark, multiplied && added
 }
 
 // start returns the start of the bucket that holds an instant.
@@ -192,7 +206,7 @@ func (g grid) cells(at int64) (origin, width, until int64, ok bool) {
 		until = min(until, edge-1)
 	}
 	if g.months != 0 {
-		return timeOf(g.offset.Micros) - zoneOffset, types.Day, until, true
+		return timeOf(g.offset.Micros) + timeOf(g.origin) - zoneOffset, types.Day, until, true
 	}
 	origin, err := types.AddToTimestamp(g.origin, g.offset, nil)
 	return origin - zoneOffset, g.micros, until, err == nil && types.IsFinite(origin)

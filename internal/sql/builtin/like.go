@@ -15,19 +15,19 @@ import (
 var matchSignatures = []string{"(text, text) bool", "(bpchar, text) bool"}
 
 func likeFunctions() []*definition {
-	all := []*definition{
+	return append(likeOperators("~~", same[string]),
 		try2("like_escape(text, text) text", likeEscape),
 		try2(`similar_to_escape(text, text=\) text`, similarToRegexp),
-		env3("substring(text, text, text) text", similarSubstring),
-	}
-	for symbol, fold := range map[string]func(string) string{"~~": same[string], "~~*": lower} {
-		for prefix, wanted := range map[string]bool{"": true, "!": false} {
-			for _, signature := range matchSignatures {
-				all = append(all, env2(prefix+symbol+signature, func(env *Env, s, pattern string) (bool, error) {
-					matched, err := like(env, fold(s), fold(pattern))
-					return matched == wanted, err
-				}))
-			}
+	)
+}
+
+func likeOperators(symbol string, fold func(string) string) (all []*definition) {
+	for prefix, wanted := range map[string]bool{"": true, "!": false} {
+		for _, signature := range matchSignatures {
+			all = append(all, env2(prefix+symbol+signature, func(env *Env, s, pattern string) (bool, error) {
+				matched, err := like(env, fold(s), fold(pattern))
+				return matched == wanted, err
+			}))
 		}
 	}
 	return all
@@ -134,7 +134,7 @@ func anchored(parts ...string) string { return "^(?:" + strings.Join(parts, ")(?
 
 // similarSubstring returns what a pattern's second part matches. The first part takes as
 // little as it can, and then the second as much.
-func similarSubstring(env *Env, s, pattern, escape string) (types.Value, error) {
+func (a alphabet) similarSubstring(env *Env, s, pattern, escape string) (types.Value, error) {
 	parts, err := similarParts(pattern, escape)
 	err = cmp.Or(err, checkSearch(s, s))
 	if len(parts) == 1 {
@@ -144,7 +144,7 @@ func similarSubstring(env *Env, s, pattern, escape string) (types.Value, error) 
 	matches := func(text string, parts ...string) bool {
 		matched := false
 		if err == nil {
-			matched, err = env.isMatch(text, patternKey{pattern: anchored(parts...)})
+			matched, err = env.isMatch(text, patternKey{pattern: anchored(parts...), letters: a.of(text)})
 		}
 		return matched && err == nil
 	}

@@ -50,9 +50,13 @@ func checkPattern(key patternKey) error {
 
 // matcher is a compiled pattern whose searches can be interrupted.
 type matcher struct {
+	// program is nil if the divider must search too. It then needs groups, which counts them.
 	program *regexp.Regexp
+	groups  int
 	// steps is the most work that one character of a string can take.
 	steps int
+	// spelling is what its text and its classes take, in units of patternStepBytes.
+	spelling int
 	// divider is nil if the program's matches need no correction.
 	divider *divider
 }
@@ -67,7 +71,7 @@ func newMatcher(pattern string) (*matcher, error) {
 		return nil, errComplexPattern()
 	}
 	program, err := regexp.Compile(pattern)
-	return &matcher{program: program, steps: steps}, err
+	return &matcher{program: program, steps: steps, spelling: 4 * len(pattern) / patternStepBytes}, err
 }
 
 // locate prepares m to find where PostgreSQL's match of a pattern, and its groups, end.
@@ -79,16 +83,31 @@ func (m *matcher) locate(mode, pattern string) error {
 	if whole.prefers != shortest {
 		m.program.Longest()
 	}
-	m.divider, err = newDivider(whole)
+	// Otherwise the longest match is all that there is to find.
+	if whole.captures || whole.prefers == shortest {
+		m.divider, err = newDivider(whole)
+	}
+	return err
+}
+
+// searchByItself is locate for a pattern that looks for the edges of words in any script.
+func (m *matcher) searchByItself(mode, pattern string) error {
+	whole, err := parseTerm(mode, pattern)
+	if err != nil {
+		return err
+	}
+	if m.divider, err = newDivider(whole); err == nil {
+		m.program, m.groups, m.divider.letters = nil, m.program.NumSubexp(), unicodeLetters
+	}
 	return err
 }
 
 // size returns m's memory, in units of patternStepBytes.
 func (m *matcher) size() int {
 	if m.divider == nil {
-		return m.steps
+		return m.steps + m.spelling
 	}
-	return m.steps + 2*m.divider.states()
+	return m.steps + m.spelling + 2*m.divider.states()
 }
 
 // patternSteps returns about how many instructions a pattern compiles to. The parser has bounded its repeats.
@@ -133,6 +152,10 @@ func (e *Env) isMatch(s string, key patternKey) (bool, error) {
 	m, err := e.regexpFor(s, key)
 	if err != nil {
 		return false, err
+	}
+	if m.program == nil {
+		match, err := m.divider.search(e, s, 0, m.groups)
+		return match != nil, err
 	}
 	if steps := len(s) * m.steps; steps <= maxUnpacedSteps {
 		return m.program.MatchString(s), e.spend(steps)

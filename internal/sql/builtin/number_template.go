@@ -35,8 +35,8 @@ func parseNumberTemplate(template string) (numberTemplate, error) {
 	}
 	return numberTemplate{
 		prefix: strings.ReplaceAll(part[2], `"`, ""), suffix: strings.ReplaceAll(part[9], `"`, ""),
-		whole: strings.ReplaceAll(upper(part[5]), "G", ","), hasPoint: part[6] != "", decimals: part[7],
-		unpadded: part[1]+part[3]+part[10] != "", leadingSign: upper(part[4]), trailingSign: upper(part[8]),
+		whole: strings.ReplaceAll(asciiLetters.upper(part[5]), "G", ","), hasPoint: part[6] != "", decimals: part[7],
+		unpadded: part[1]+part[3]+part[10] != "", leadingSign: asciiLetters.upper(part[4]), trailingSign: asciiLetters.upper(part[8]),
 	}, nil
 }
 

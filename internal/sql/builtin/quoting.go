@@ -176,7 +176,7 @@ func encode(env *Env, data, encoding string) (string, error) {
 	if err := env.reserve(2 * byteLength(data)); err != nil {
 		return "", err
 	}
-	switch lower(encoding) {
+	switch asciiLetters.lower(encoding) {
 	case "hex":
 		return hex.EncodeToString([]byte(data)), nil
 	case "base64":
@@ -194,7 +194,7 @@ func encode(env *Env, data, encoding string) (string, error) {
 }
 
 func decode(text, encoding string) (string, error) {
-	switch lower(encoding) {
+	switch asciiLetters.lower(encoding) {
 	case "hex":
 		data, err := types.ParseText(types.Bytea, `\x`+text, nil)
 		return data.Text(), err
@@ -209,7 +209,7 @@ func decode(text, encoding string) (string, error) {
 }
 
 func recode(s, encoding string) (string, error) {
-	if strings.ReplaceAll(upper(encoding), "-", "") != "UTF8" {
+	if strings.ReplaceAll(asciiLetters.upper(encoding), "-", "") != "UTF8" {
 		return "", sqlstate.NotSupported(`the encoding "%s"`, encoding)
 	}
 	return s, types.CheckString(s)

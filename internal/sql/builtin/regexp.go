@@ -17,8 +17,8 @@ import (
 // maxMatches bounds the matches in one string, whose positions are all held at once.
 const maxMatches = 1 << 20
 
-func regexpFunctions() []*definition {
-	splitToArray := matching("regexp_split_to_array(text, text, text=) _text", everyMatch, splitAtMatches)
+func (a alphabet) regexpFunctions() []*definition {
+	splitToArray := a.matching("regexp_split_to_array(text, text, text=) _text", everyMatch, splitAtMatches)
 	all := []*definition{
 		splitToArray,
 		unnested("regexp_split_to_table(text, text, text=) text", splitToArray.row),
@@ -26,41 +26,41 @@ func regexpFunctions() []*definition {
 			if strings.Contains(flags, everyMatch) {
 				return false, errGlobal()
 			}
-			return env.isMatch(s, patternKey{pattern: pattern, flags: flags})
+			return env.isMatch(s, patternKey{pattern: pattern, flags: flags, letters: a.of(s)})
 		}),
-		matching("regexp_match(text, text, text=) _text", firstMatch, func(s string, matches [][]int) types.Value {
+		a.matching("regexp_match(text, text, text=) _text", firstMatch, func(s string, matches [][]int) types.Value {
 			if matches == nil {
 				return types.Null()
 			}
 			return types.NewArray(groups(s, matches[0]))
 		}),
-		matching("substring(text, text) text", firstMatch, func(s string, matches [][]int) types.Value {
+		a.matching("substring(text, text) text", firstMatch, func(s string, matches [][]int) types.Value {
 			if matches == nil {
 				return types.Null()
 			}
 			return groups(s, matches[0])[0]
 		}),
-		rowwise("regexp_substr(string text, pattern text, start int4=1, n int4=1, flags text=, subexpr int4=0) text", regexpSubstring),
+		rowwise("regexp_substr(string text, pattern text, start int4=1, n int4=1, flags text=, subexpr int4=0) text", a.regexpSubstring),
 		rowwise("regexp_count(string text, pattern text, start int4=1, flags text=) int4", func(env *Env, args []types.Value) (types.Value, error) {
-			found, err := env.everyMatchFrom(args[0].Text(), args[1].Text(), args[2].Int(), args[3].Text())
+			found, err := a.everyMatchFrom(env, args[0].Text(), args[1].Text(), args[2].Int(), args[3].Text())
 			return types.NewInt(int64(len(found))), err
 		}),
-		setOf("regexp_matches(text, text, text=) _text", regexpMatches),
+		setOf("regexp_matches(text, text, text=) _text", a.regexpMatches),
 		rowwise("regexp_replace(text, text, text, text=) text", func(env *Env, args []types.Value) (types.Value, error) {
-			return env.replaceMatches(args, 1, 0, args[3].Text())
+			return a.replaceMatches(env, args, 1, 0, args[3].Text())
 		}),
 		rowwise("regexp_replace(text, text, text, int4) text", func(env *Env, args []types.Value) (types.Value, error) {
-			return env.replaceMatches(args, args[3].Int(), 0, firstMatch)
+			return a.replaceMatches(env, args, args[3].Int(), 0, firstMatch)
 		}),
 		rowwise("regexp_replace(text, text, text, int4, int4, text=) text", func(env *Env, args []types.Value) (types.Value, error) {
-			return env.replaceMatches(args, args[3].Int(), args[4].Int(), args[5].Text()+everyMatch)
+			return a.replaceMatches(env, args, args[3].Int(), args[4].Int(), args[5].Text()+everyMatch)
 		}),
 	}
 	for symbol, flags := range map[string]string{"~": "", "~*": "i"} {
 		for prefix, wanted := range map[string]bool{"": true, "!": false} {
 			for _, signature := range matchSignatures {
 				all = append(all, env2(prefix+symbol+signature, func(env *Env, s, pattern string) (bool, error) {
-					matched, err := env.isMatch(s, patternKey{pattern: pattern, flags: flags})
+					matched, err := env.isMatch(s, patternKey{pattern: pattern, flags: flags, letters: a.of(s)})
 					return matched == wanted, err
 				}))
 			}
@@ -98,14 +98,20 @@ func compileRegexp(key patternKey) (*matcher, error) {
 		mode += option
 	}
 	pattern, err := translateRegexp(key.pattern, strings.LastIndexAny(key.flags, "nmp") > strings.LastIndexAny(key.flags, "sw"))
+	edges := false
+	if err == nil && key.letters == unicodeLetters {
+		pattern, edges, err = widenClasses(pattern, strings.LastIndex(key.flags, "i") > strings.LastIndex(key.flags, "c"))
+	}
 	if err != nil {
 		return nil, err
 	}
 	compiled, err := newMatcher(mode + pattern)
-	if err == nil && key.continued {
+	if err == nil && key.continued && !edges {
 		compiled, err = newMatcher("(?s:.)(" + mode + pattern + ")")
 	}
-	if err == nil && key.located {
+	if err == nil && edges {
+		err = compiled.searchByItself(mode, pattern)
+	} else if err == nil && key.located {
 		err = compiled.locate(mode, pattern)
 	}
 	if problem, ok := errors.AsType[*syntax.Error](err); ok {
@@ -133,10 +139,14 @@ func translateRegexp(pattern string, linewise bool) (_ string, err error) {
 }
 
 // matchFrom returns the positions of the first match at or after a byte of s, or nil.
-func (e *Env) matchFrom(s, pattern, flags string, from int) ([]int, error) {
-	compiled, err := e.regexpFor(s, patternKey{pattern: pattern, flags: flags, located: true, continued: from > 0})
+func (e *Env) matchFrom(s string, key patternKey, from int) ([]int, error) {
+	key.located, key.continued = true, from > 0
+	compiled, err := e.regexpFor(s, key)
 	if err != nil || from > len(s) {
 		return nil, err
+	}
+	if compiled.program == nil {
+		return compiled.divider.search(e, s, from, compiled.groups)
 	}
 	_, size := utf8.DecodeLastRuneInString(s[:from])
 	match, err := compiled.find(e, s[from-size:])
@@ -161,7 +171,7 @@ func (e *Env) matchFrom(s, pattern, flags string, from int) ([]int, error) {
 
 // matches returns the first match's positions, or with the flag g every match's, from a
 // character that is counted from 1. Unlike in Go, an empty match can follow another at once.
-func (e *Env) matches(s, pattern string, start int64, flags string) (found [][]int, _ error) {
+func (a alphabet) matches(e *Env, s, pattern string, start int64, flags string) (found [][]int, _ error) {
 	if start <= 0 {
 		return nil, invalidParameter(`invalid value for parameter "start": %d`, start)
 	}
@@ -170,8 +180,8 @@ func (e *Env) matches(s, pattern string, start int64, flags string) (found [][]i
 	if start-1 > characters(s) {
 		from++
 	}
-	for {
-		match, err := e.matchFrom(s, pattern, flags, from)
+	for key := (patternKey{pattern: pattern, flags: flags, letters: a.of(s)}); ; {
+		match, err := e.matchFrom(s, key, from)
 		if match == nil {
 			return found, err
 		}
@@ -200,19 +210,19 @@ func (e *Env) matches(s, pattern string, start int64, flags string) (found [][]i
 func errGlobal() error { return invalidParameter(`this function does not support the "global" option`) }
 
 // everyMatchFrom is matches for a function that itself looks at all of them.
-func (e *Env) everyMatchFrom(s, pattern string, start int64, flags string) ([][]int, error) {
+func (a alphabet) everyMatchFrom(e *Env, s, pattern string, start int64, flags string) ([][]int, error) {
 	if strings.Contains(flags, everyMatch) {
 		return nil, errGlobal()
 	}
-	return e.matches(s, pattern, start, flags+everyMatch)
+	return a.matches(e, s, pattern, start, flags+everyMatch)
 }
 
-func regexpSubstring(env *Env, args []types.Value) (types.Value, error) {
+func (a alphabet) regexpSubstring(env *Env, args []types.Value) (types.Value, error) {
 	s, nth, number := args[0].Text(), args[3].Int(), int(args[5].Int())
 	if nth <= 0 || number < 0 {
 		return types.Null(), invalidParameter(`the parameter "n" must be positive, and "subexpr" cannot be negative`)
 	}
-	found, err := env.everyMatchFrom(s, args[1].Text(), args[2].Int(), args[4].Text())
+	found, err := a.everyMatchFrom(env, s, args[1].Text(), args[2].Int(), args[4].Text())
 	if nth > int64(len(found)) {
 		return types.Null(), err
 	}
@@ -230,7 +240,7 @@ const (
 )
 
 // matching defines a function of a string, a pattern and perhaps flags other than g.
-func matching(declaration, extent string, result func(s string, matches [][]int) types.Value) *definition {
+func (a alphabet) matching(declaration, extent string, result func(s string, matches [][]int) types.Value) *definition {
 	return rowwise(declaration, func(env *Env, args []types.Value) (types.Value, error) {
 		flags := ""
 		if len(args) > 2 {
@@ -239,7 +249,7 @@ func matching(declaration, extent string, result func(s string, matches [][]int)
 		if strings.Contains(flags, everyMatch) {
 			return types.Null(), errGlobal()
 		}
-		found, err := env.matches(args[0].Text(), args[1].Text(), 1, flags+extent)
+		found, err := a.matches(env, args[0].Text(), args[1].Text(), 1, flags+extent)
 		return result(args[0].Text(), found), err
 	})
 }
@@ -270,8 +280,8 @@ func splitAtMatches(s string, matches [][]int) types.Value {
 	return types.NewTextArray(append(parts, s[start:]))
 }
 
-func regexpMatches(env *Env, args []types.Value, emit func(types.Value) error) error {
-	found, err := env.matches(args[0].Text(), args[1].Text(), 1, args[2].Text())
+func (a alphabet) regexpMatches(env *Env, args []types.Value, emit func(types.Value) error) error {
+	found, err := a.matches(env, args[0].Text(), args[1].Text(), 1, args[2].Text())
 	for i := 0; i < len(found) && err == nil; i++ {
 		err = emit(types.NewArray(groups(args[0].Text(), found[i])))
 	}
@@ -280,12 +290,12 @@ func regexpMatches(env *Env, args []types.Value, emit func(types.Value) error) e
 
 // replaceMatches is regexp_replace, whose first three arguments are in args. If nth is not 0,
 // it replaces only that match.
-func (e *Env) replaceMatches(args []types.Value, start, nth int64, flags string) (types.Value, error) {
+func (a alphabet) replaceMatches(e *Env, args []types.Value, start, nth int64, flags string) (types.Value, error) {
 	if nth < 0 {
 		return types.Null(), invalidParameter(`invalid value for parameter "n": %d`, nth)
 	}
 	s, replacement := args[0].Text(), args[2].Text()
-	found, err := e.matches(s, args[1].Text(), start, flags)
+	found, err := a.matches(e, s, args[1].Text(), start, flags)
 	if count := int64(len(found)); nth > 0 {
 		found = found[min(nth-1, count):min(nth, count)]
 	}

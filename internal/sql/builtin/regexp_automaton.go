@@ -9,6 +9,8 @@ import (
 type automaton struct {
 	// edges holds, for each direction and state, the ways to go on.
 	edges [2][][]edge
+	// letters says what words are made of.
+	letters alphabet
 	// visited holds the round in which each state was last reached. The rest is scratch space.
 	visited          []uint64
 	round            uint64
@@ -164,6 +166,11 @@ func (a *automaton) addLeaf(leaf *syntax.Regexp, at state) state {
 // run runs a piece over s[start:end], from one end of both. At each position it calls visit, which
 // can ask what has been reached, until that returns false or no state is left.
 func (a *automaton) run(env *Env, p *piece, way direction, s string, start, end int, visit func(at int) bool) error {
+	return a.sweep(env, p, way, s, start, end, func() bool { return false }, visit)
+}
+
+// sweep is run, except that the piece also starts anew at each further position, for as long as again says so.
+func (a *automaton) sweep(env *Env, p *piece, way direction, s string, start, end int, again func() bool, visit func(at int) bool) error {
 	first, goal, at, limit := p.entry, p.exit, start, end
 	if way == backward {
 		first, goal, at, limit = goal, first, limit, at
@@ -181,15 +188,28 @@ func (a *automaton) run(env *Env, p *piece, way direction, s string, start, end 
 		if way == backward {
 			next, size = before, -beforeSize
 		}
-		if err := env.spend(a.advance(way, goal, syntax.EmptyOpContext(before, after), next)); err != nil {
+		if err := env.spend(a.advance(way, goal, a.between(before, after), next)); err != nil {
 			return err
 		}
 		if !visit(at) || at == limit {
 			break
 		}
-		at += size
+		if at += size; again() {
+			a.pending = append(a.pending, first)
+		}
 	}
 	return nil
+}
+
+// between returns what can be asserted between two characters, of which -1 is none.
+func (a *automaton) between(before, after rune) syntax.EmptyOp {
+	if a.letters == unicodeLetters && isWordCharacter(before) {
+		before = '_'
+	}
+	if a.letters == unicodeLetters && isWordCharacter(after) {
+		after = '_'
+	}
+	return syntax.EmptyOpContext(before, after)
 }
 
 // advance reaches all that the pending states lead to at one position, and makes pending those that follow its character.

@@ -21,11 +21,7 @@ type divider struct {
 	whole *piece
 }
 
-// newDivider returns nil if the longest match is all that there is to find.
 func newDivider(t *term) (*divider, error) {
-	if !t.captures && t.prefers != shortest {
-		return nil, nil
-	}
 	d := &divider{}
 	d.whole = d.add(t, d.newState(), true)
 	if d.states() > maxStates {

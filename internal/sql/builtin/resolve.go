@@ -141,7 +141,8 @@ func formatID(name string, args []types.Type, names []string) string {
 
 // Lookup returns the function with the given ID.
 func Lookup(id string) (*Function, error) {
-	name, rest, _ := strings.Cut(id, "(")
+	plain, isRevised := strings.CutSuffix(id, revisedMark)
+	name, rest, _ := strings.Cut(plain, "(")
 	typeNames, names, _ := strings.Cut(rest, ")")
 	var args []types.Type
 	for _, typeName := range splitList(typeNames) {
@@ -151,7 +152,13 @@ func Lookup(id string) (*Function, error) {
 	if name == CastName && len(args) == 2 {
 		return Cast(args[0], args[1], Explicit)
 	}
-	return Resolve(name, args, splitList(names)...)
+	if !isRevised {
+		return Resolve(name, args, splitList(names)...)
+	}
+	if f, _ := reviseOr(nil, name, args, splitList(names)); f != nil {
+		return f, nil
+	}
+	return nil, Undefined(name, args)
 }
 
 func splitList(list string) []string {

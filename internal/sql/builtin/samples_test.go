@@ -57,6 +57,15 @@ func everyFunction(t testing.TB) (all []*Function) {
 			all = append(all, f)
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(revisions())) {
+		for _, d := range revisions()[name] {
+			f, err := Lookup(formatID(name, d.Args, nil) + revisedMark)
+			if err != nil {
+				t.Fatal(err)
+			}
+			all = append(all, f)
+		}
+	}
 	for _, from := range types.All() {
 		for _, to := range types.All() {
 			if f, err := Cast(from, to, Explicit); err == nil && samples[to] != "" {

@@ -12,6 +12,8 @@ import (
 
 // This file reads the summaries of state_agg, as TimescaleDB's Toolkit does.
 
+var stateTypes = []types.Type{types.Text, types.Int8, types.Float8}
+
 func elapsed(micros int64) types.Value {
 	return types.NewInterval(types.Duration{Days: int32(micros / types.Day), Micros: micros % types.Day})
 }
@@ -51,22 +53,26 @@ func durationIn(env *Env, args []types.Value) (types.Value, error) {
 	return elapsed(total), cmp.Or(err, work.err)
 }
 
+// interpolatedDurationIn needs the bucket's own summary or the previous one, and all its other arguments.
 func interpolatedDurationIn(env *Env, args []types.Value) (types.Value, error) {
-	if slices.ContainsFunc(args[:4], types.Value.IsNull) {
-		return types.Null(), nil
-	}
 	work := &pace{env: env}
-	states, state, err := statesWith(args[0], args[1], work)
-	var previous *timeline.States
-	if err == nil && !args[4].IsNull() {
-		previous = new(timeline.States)
-		*previous, _, err = statesWith(args[4], args[1], work)
+	bucket, err := bucketOf(env, args[2], args[3])
+	var summaries [2]*timeline.States
+	for i, arg := range [...]types.Value{args[0], args[4]} {
+		if err == nil && !arg.IsNull() {
+			summaries[i] = new(timeline.States)
+			*summaries[i], _, err = statesWith(arg, args[1], work)
+		}
 	}
-	bucket, bucketErr := bucketOf(env, args[2], args[3])
-	if err = cmp.Or(err, bucketErr); err != nil {
+	if err != nil {
 		return types.Null(), err
 	}
-	total, err := states.WidenedDurationIn(state, bucket, previous, work)
+	own, previous, state := summaries[0], summaries[1], timeline.StateName(args[1])
+	if own == nil {
+		total, err := previous.HeldDurationIn(state, bucket)
+		return elapsed(total), err
+	}
+	total, err := own.WidenedDurationIn(state, bucket, previous, work)
 	return elapsed(total), cmp.Or(work.err, err)
 }
 
@@ -131,10 +137,9 @@ func stateFunctions() []*definition {
 		rowsOf("into_values(agg stateagg)", "state text, duration interval", stateDurations),
 		rowsOf("state_timeline(agg stateagg)", "state text, start_time timestamptz, end_time timestamptz", stateTimeline),
 	}
-	for _, t := range []types.Type{types.Text, types.Int8, types.Float8} {
+	for _, t := range stateTypes {
 		all = append(all,
 			rowwise(typed("duration_in(agg stateagg, state %s, start timestamptz=null, interval interval=null) interval", t), durationIn).takingNulls().stable(),
-			rowwise(typed("interpolated_duration_in(agg stateagg, state %s, start timestamptz, interval interval, prev stateagg=null) interval", t), interpolatedDurationIn).takingNulls().stable(),
 			rowsOf(typed("state_periods(agg stateagg, state %s)", t), "start_time timestamptz, end_time timestamptz", statePeriods),
 		)
 	}

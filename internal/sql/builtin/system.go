@@ -56,15 +56,15 @@ func sessionFunctions() []*definition {
 			return fmt.Sprintf("PostgreSQL %s, served by Shoal on %s-%s", version, runtime.GOARCH, runtime.GOOS)
 		}).needingSession(Stable),
 		env2("current_setting(text, bool=f) text", func(env *Env, name string, missingOK bool) (types.Value, error) {
-			value, ok := env.Session.Setting(lower(name))
+			value, ok := env.Session.Setting(asciiLetters.lower(name))
 			if !ok && !missingOK {
 				return types.Null(), sqlstate.Errorf(pgerrcode.UndefinedObject, `unrecognized configuration parameter "%s"`, name)
 			}
 			return optional(types.NewText(value), ok), nil
 		}).needingSession(Stable),
 		env3("set_config(text, text, bool) text", func(env *Env, name, value string, local bool) (string, error) {
-			err := env.Session.SetSetting(lower(name), value, local)
-			value, _ = env.Session.Setting(lower(name))
+			err := env.Session.SetSetting(asciiLetters.lower(name), value, local)
+			value, _ = env.Session.Setting(asciiLetters.lower(name))
 			return value, err
 		}).needingSession(Volatile),
 		env0("pg_backend_pid() int4", func(env *Env) int64 { return int64(int32(env.Session.ProcessID())) }).needingSession(Stable),

@@ -19,7 +19,6 @@ func textFunctions() []*definition {
 		pure1("bit_length(text) int4", func(s string) int64 { return 8 * byteLength(s) }),
 		pure1("octet_length(text) int4", byteLength), pure1("octet_length(bpchar) int4", byteLength),
 		pure1("octet_length(bytea) int4", byteLength), pure1("length(bytea) int4", byteLength),
-		pure1("lower(text) text", lower), pure1("upper(text) text", upper), pure1("initcap(text) text", initcap),
 		try2("btrim(text, text= ) text", trimming(strings.Trim, strings.TrimFunc)),
 		try2("ltrim(text, text= ) text", trimming(strings.TrimLeft, strings.TrimLeftFunc)),
 		try2("rtrim(text, text= ) text", trimming(strings.TrimRight, strings.TrimRightFunc)),
@@ -91,42 +90,6 @@ func concatenation(declaration string) *definition {
 	return typeAware(declaration, func(env *Env, argTypes []types.Type, args []types.Value) (string, error) {
 		return concatenate(env, env.castToText(argTypes[0], args[0]), env.castToText(argTypes[1], args[1]))
 	})
-}
-
-// The C collation knows the case of ASCII letters only.
-const caseBit = 'a' - 'A'
-
-func lower(s string) string {
-	return strings.Map(func(r rune) rune {
-		if 'A' <= r && r <= 'Z' {
-			return r + caseBit
-		}
-		return r
-	}, s)
-}
-
-func upper(s string) string {
-	return strings.Map(func(r rune) rune {
-		if isLowerCase(r) {
-			return r - caseBit
-		}
-		return r
-	}, s)
-}
-
-func isLowerCase(r rune) bool { return 'a' <= r && r <= 'z' }
-func isDigit(r rune) bool     { return '0' <= r && r <= '9' }
-
-func initcap(s string) string {
-	inWord := false
-	return strings.Map(func(r rune) rune {
-		starts := !inWord && isLowerCase(r)
-		inWord = isLowerCase(r) || isDigit(r)
-		if starts {
-			return r - caseBit
-		}
-		return r
-	}, lower(s))
 }
 
 func trimming(trim func(s, unwanted string) string, trimFunc func(string, func(rune) bool) string) func(s, unwanted string) (string, error) {

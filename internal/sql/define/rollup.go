@@ -58,7 +58,7 @@ func (e *editor) createRollup(node *pg.CreateTableAsStmt) error {
 	}
 	if err := cmp.Or(e.checkFrozenName(name), e.createView(&pg.ViewStmt{
 		View: into.Rel, Aliases: into.ColNames, Query: node.Query, WithCheckOption: pg.ViewCheckOption_NO_CHECK_OPTION,
-		Options: slices.DeleteFunc(slices.Clone(into.Options), func(item *pg.Node) bool { return !isSeenColumns(item) }),
+		Options: slices.DeleteFunc(slices.Clone(into.Options), func(item *pg.Node) bool { return !isViewOption(item) }),
 	})); err != nil {
 		return err
 	}
@@ -75,11 +75,12 @@ func (e *editor) createRollup(node *pg.CreateTableAsStmt) error {
 			name, types.Format(types.Timestamptz, types.NewTimestamp(freed), nil), rollup.Source.Name))
 	}
 	frozen := e.catalog.AddFrozen(name, rollup.Source.ID)
-	return e.setFirstOptions(frozen, slices.DeleteFunc(slices.Clone(into.Options), func(item *pg.Node) bool { return isSeenColumns(item) || isContinuous(item) }))
+	return e.setFirstOptions(frozen, slices.DeleteFunc(slices.Clone(into.Options), func(item *pg.Node) bool { return isViewOption(item) || isContinuous(item) }))
 }
 
-func isSeenColumns(item *pg.Node) bool {
-	return item.GetDefElem().Defnamespace == catalog.SeenColumnsOption
+func isViewOption(item *pg.Node) bool {
+	option := item.GetDefElem()
+	return option.Defnamespace == catalog.SeenColumnsOption || option.Defname == catalog.FunctionsOption
 }
 
 func (e *editor) checkFrozenName(view string) error {

@@ -37,7 +37,7 @@ func startPostgres(t testing.TB) string {
 		cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 		return cmd
 	}
-	if output, err := command("initdb", "--locale=C", "--encoding=UTF8", "--auth=trust", "--username=admin", "--no-sync").CombinedOutput(); err != nil {
+	if output, err := command("initdb", "--locale=C", "--lc-ctype=C.UTF-8", "--encoding=UTF8", "--auth=trust", "--username=admin", "--no-sync").CombinedOutput(); err != nil {
 		t.Fatalf("initdb: %v\n%s", err, output)
 	}
 	// On a shared address, another program could take the port before the server does.

@@ -22,7 +22,7 @@ func (m patternMaker) pattern(depth int) (pattern string) {
 		case n < 9 && depth > 0:
 			pattern += m.one("(", "(", "(?:") + m.pattern(depth-1) + ")"
 		default:
-			pattern += m.one("a", "a", "b", "b", "c", "ab", ".", ".", "[ab]", "[^a]", "[(|)b]", "é", `\s`, `\(`)
+			pattern += m.one("a", "a", "b", "b", "c", "ab", ".", ".", "[ab]", "[^a]", "[(|)b]", "é", `\s`, `\(`, `\w`, `[^\W_]`, "[[:upper:]]")
 		}
 		if m.IntN(2) == 0 {
 			pattern += m.one("*", "*", "+", "+", "?", "?", "{2}", "{1}", "{0}", "{1,1}", "{2,2}", "{0,2}", "{1,3}", "{2,}") + m.one("", "", "?")
@@ -41,7 +41,7 @@ func (m patternMaker) query() string {
 	for range 6 {
 		text := ""
 		for range m.IntN(10) {
-			text += m.one("a", "a", "a", "b", "b", "c", "A", "é", " ", `\n`)
+			text += m.one("a", "a", "a", "b", "b", "c", "A", "é", "É", "°", " ", `\n`)
 		}
 		texts = append(texts, "(E'"+text+"')")
 	}

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+	"math"
 	"math/big"
 	"slices"
 
@@ -198,17 +199,28 @@ func (g *gapFill) lookAhead(f *fill, rest []int32) (_ sample, err error) {
 	return f.beyond, err
 }
 
-// interpolate returns the integer or float at a time, on the line through two samples.
+// interpolate returns the integer or float at a time, on the line from one sample to another. The line ends at
+// them: a sample before the window may still be later than the start of the first bucket, which then takes its value.
 func interpolate(t types.Type, before, after sample, at int64) types.Value {
-	if before.time.IsNull() || after.time.IsNull() || after.value.IsNull() || before.time == after.time {
+	if before.time.IsNull() || after.time.IsNull() || after.value.IsNull() || before.time.Int() >= after.time.Int() {
 		return types.Null()
 	}
-	if before.value == after.value {
+	switch {
+	case before.value == after.value || at <= before.time.Int():
 		return before.value
+	case at >= after.time.Int():
+		return after.value
 	}
 	if t.Kind() == types.KindFloat {
 		since, until := float64(at)-float64(before.time.Int()), float64(after.time.Int())-float64(at)
-		value := (before.value.Float()*until + after.value.Float()*since) / (since + until)
+		from, to := before.value.Float(), after.value.Float()
+		value := (from*until + to*since) / (since + until)
+		if math.IsNaN(value - value) {
+			// The products have overflowed.
+			value = from*(until/(since+until)) + to*(since/(since+until))
+		}
+		// Rounding must not take it past either.
+		value = min(max(value, min(from, to)), max(from, to))
 		if t == types.Float4 {
 			value = float64(float32(value))
 		}

@@ -126,7 +126,7 @@ func (w *window) isKnown(c *windowCall, row, n int) bool {
 	switch c.Func {
 	case plan.RowNumber, plan.Rank, plan.DenseRank:
 		return true
-	case plan.PercentRank, plan.CumeDist, plan.Ntile:
+	case plan.PercentRank, plan.CumeDist, plan.Ntile, plan.LagKnown, plan.LeadKnown:
 		return false
 	case plan.Lag, plan.Lead:
 		other, _ := c.neighbourOf(row)

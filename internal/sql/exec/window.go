@@ -55,6 +55,9 @@ type windowCall struct {
 	slides bool
 	// guesses holds the last frame's bounds.
 	guesses [2]int
+	// known lists the rows before scanned whose value is not NULL, for LagKnown and LeadKnown.
+	known   []int32
+	scanned int
 	offsets [2]operand
 	// values and bounds hold the values of args and offsets.
 	values []*types.Vector
@@ -111,7 +114,7 @@ func (b builder) addCalls(w *window, calls []plan.WindowCall) {
 
 func usesPeers(c plan.WindowCall) bool {
 	switch c.Func {
-	case plan.RowNumber, plan.Ntile, plan.Lag, plan.Lead:
+	case plan.RowNumber, plan.Ntile, plan.Lag, plan.Lead, plan.LagKnown, plan.LeadKnown:
 		return false
 	case plan.Rank, plan.DenseRank, plan.PercentRank, plan.CumeDist:
 		return true
@@ -308,6 +311,8 @@ func (w *window) function(c *windowCall, row, group int) (types.Value, error) {
 		return tile(args[0].Get(w.start), int64(row-w.start), int64(size))
 	case plan.Lag, plan.Lead:
 		return w.neighbour(c, row), nil
+	case plan.LagKnown, plan.LeadKnown:
+		return w.knownNeighbour(c, row), nil
 	}
 	from, to := w.frame(c, row, group)
 	switch {
@@ -351,7 +356,7 @@ func (c *windowCall) neighbourOf(row int) (_ int, known bool) {
 		}
 		distance = int(c.values[1].Ints[row])
 	}
-	if c.Func == plan.Lag {
+	if c.Func == plan.Lag || c.Func == plan.LagKnown {
 		distance = -distance
 	}
 	return row + distance, true
@@ -363,6 +368,34 @@ func (w *window) neighbour(c *windowCall, row int) types.Value {
 	case !known:
 	case w.start <= other && other < w.end:
 		return args[0].Get(other)
+	case len(args) > 2:
+		return args[2].Get(row)
+	}
+	return types.Null()
+}
+
+// knownNeighbour is neighbour, if the rows with a NULL value do not count. It is called for each row in turn.
+func (w *window) knownNeighbour(c *windowCall, row int) types.Value {
+	args := c.values
+	if row == 0 {
+		c.known, c.scanned = c.known[:0], 0
+	}
+	for ; c.scanned < min(w.end, args[0].Len()); c.scanned++ {
+		if !args[0].IsNull(c.scanned) {
+			c.known = append(c.known, int32(c.scanned))
+		}
+	}
+	other, ok := c.neighbourOf(row)
+	place, isKnown := slices.BinarySearch(c.known, int32(row))
+	if other > row && !isKnown {
+		place--
+	}
+	switch place += other - row; {
+	case !ok:
+	case other == row:
+		return args[0].Get(row)
+	case place >= 0 && place < len(c.known) && w.start <= int(c.known[place]) && int(c.known[place]) < w.end:
+		return args[0].Get(int(c.known[place]))
 	case len(args) > 2:
 		return args[2].Get(row)
 	}

@@ -1,7 +1,10 @@
 package optimize
 
 import (
+	"slices"
+
 	"shoal/internal/sql/plan"
+	"shoal/internal/values/version"
 )
 
 // localize returns n with expressions that can run at the replicas for each row of r, if
@@ -54,8 +57,14 @@ func (t *rowPlacer) node(n plan.Node) plan.Node {
 		return n
 	}
 	n = plan.Rewriter{Node: t.node, Expr: t.expr}.InNode(n)
-	if devices := devicesOf(n); devices != nil && !t.row.tie(devices) || !canRunAtReplica(n) {
+	if devices := devicesOf(n); devices != nil && !t.row.tie(devices) || !canRunAtReplica(n) || t.o.cluster < version.V7 && interpolates(n) {
 		t.ok = false
 	}
 	return n
+}
+
+// interpolates reports whether n has a fill that release 0.5.0 may extend past its samples.
+func interpolates(n plan.Node) bool {
+	gaps, ok := n.(*plan.GapFill)
+	return ok && slices.ContainsFunc(gaps.Fills, func(f plan.Fill) bool { return f.Interpolate })
 }

@@ -182,7 +182,7 @@ func clusterTables() []*Table {
 		define(SystemSchema, "pg_collation", "oid oid, collname name=default, collnamespace oid, collprovider char=d, collencoding int4=-1",
 			fixed(row{"oid": defaultCollationOID, "collnamespace": schemaOIDs[SystemSchema]})),
 		define(SystemSchema, "pg_database", `oid oid, datname name, datdba oid, encoding int4=6, datlocprovider char=c, datistemplate bool=f,
-			datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=0, datcollate text=C, datctype text=C, daticulocale text,
+			datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=0, datcollate text=C, datctype text=C.UTF-8, daticulocale text,
 			datlocale text, daticurules text, datacl _text`, fixed(row{"oid": DatabaseOID, "datname": Database, "datdba": ownerOID})),
 		define(SystemSchema, "pg_roles", `rolname name, rolsuper bool, rolinherit bool=t, rolcreaterole bool, rolcreatedb bool=f,
 			rolcanlogin bool=t, rolreplication bool=f, rolconnlimit int4=-1, rolpassword text=********, rolvaliduntil timestamptz,

@@ -3,6 +3,7 @@ package pgcatalog
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -89,6 +90,9 @@ func formatIntervalType(modifier int64) string {
 	return name
 }
 
+// withoutModifiers has the types whose names FormatType never adds a modifier to.
+var withoutModifiers = []types.Type{types.Bool, types.Int2, types.Int4, types.Int8, types.Float4, types.Float8}
+
 // FormatType is format_type.
 func FormatType(t types.Type, modifier int64) string {
 	switch {
@@ -98,7 +102,7 @@ func FormatType(t types.Type, modifier int64) string {
 		return "???"
 	case t.Elem() != 0 && t.LowerBound() == 1:
 		return FormatType(t.Elem(), modifier) + "[]"
-	case modifier < 0:
+	case modifier < 0 || slices.Contains(withoutModifiers, t):
 		return t.String()
 	case t == types.Interval:
 		return formatIntervalType(modifier)
@@ -106,7 +110,7 @@ func FormatType(t types.Type, modifier int64) string {
 		modifier -= lengthHeader
 		const signBit = (scaleMask + 1) / 2
 		return fmt.Sprintf("numeric(%d,%d)", modifier>>16, (modifier&scaleMask^signBit)-signBit)
-	case t.Category() == types.StringCategory:
+	case t == types.Bpchar || t == types.Varchar:
 		return fmt.Sprintf("%s(%d)", t, modifier-lengthHeader)
 	}
 	first, rest, _ := strings.Cut(t.String(), " ")

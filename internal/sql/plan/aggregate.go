@@ -135,7 +135,7 @@ func (f AggregateFunc) Resolve(args []types.Type) (Signature, bool) {
 	case f == First || f == Last:
 		return Signature{known, known[0]}, true
 	case f.Regression():
-		return Signature{[]types.Type{types.Float8, types.Float8}, types.Float8}, isNumber(args[0]) && isNumber(args[1])
+		return Signature{[]types.Type{types.Float8, types.Float8}, types.Float8}, (isNumber(args[0]) || args[0] == types.Unknown) && (isNumber(args[1]) || args[1] == types.Unknown)
 	case f == StringAgg:
 		both := known[0].Category() == types.StringCategory && known[1].Category() == types.StringCategory
 		return Signature{[]types.Type{types.Text, types.Text}, types.Text}, both

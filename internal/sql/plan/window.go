@@ -22,12 +22,16 @@ const (
 	FirstValue
 	LastValue
 	NthValue
+	// LagKnown and LeadKnown are Lag and Lead that count only the rows whose value is not NULL. They need cluster version 7.
+	LagKnown
+	LeadKnown
 )
 
 var windowNames = [...]string{
 	RowNumber: "row_number", Rank: "rank", DenseRank: "dense_rank", PercentRank: "percent_rank",
 	CumeDist: "cume_dist", Ntile: "ntile", Lag: "lag", Lead: "lead",
 	FirstValue: "first_value", LastValue: "last_value", NthValue: "nth_value",
+	LagKnown: "lag of known", LeadKnown: "lead of known",
 }
 
 func (f WindowFunc) String() string { return windowNames[f] }
@@ -84,7 +88,7 @@ type Bound struct {
 // LookupWindow returns the window function with the given name.
 func LookupWindow(name string) (WindowFunc, bool) {
 	position := slices.Index(windowNames[:], name)
-	return WindowFunc(max(position, 0)), position > 0
+	return WindowFunc(max(position, 0)), position > 0 && position <= int(NthValue)
 }
 
 // Resolve returns the form of f that takes the given arguments, if there is one. For

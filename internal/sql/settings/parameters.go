@@ -36,7 +36,7 @@ var parameters = map[string]parameter{
 	"is_superuser":                {reported: true},
 	"session_authorization":       {reported: true},
 	"lc_collate":                  {initial: "C"},
-	"lc_ctype":                    {initial: "C"},
+	"lc_ctype":                    {initial: "C.UTF-8"},
 	"default_table_access_method": {initial: "heap"},
 	"max_identifier_length":       {initial: "63"},
 	"max_index_keys":              {initial: "32"},

@@ -23,6 +23,8 @@ import (
 // BackupSource is what the views that a backup reads need of a Session.
 type BackupSource interface {
 	ClusterID() string
+	// KeepsOldFunctions reports whether a view needs catalog.FunctionsOption to be made again as it is.
+	KeepsOldFunctions(*catalog.View) bool
 	// NextValues returns the value that each sequence would give out next, now.
 	NextValues([]*catalog.Sequence) ([]Counter, error)
 	// JoinRestore lets the session use the tables that a restore has closed. Unless only is 0, it can then write no table but that.
@@ -55,7 +57,7 @@ func definitions() *View {
 			}
 			hidden = snapshot.Cutoff
 		}
-		return listDefinitions(s.Catalog(), hidden), nil
+		return listDefinitions(s.Catalog(), hidden, s.KeepsOldFunctions), nil
 	},
 		count("position", func(d definition) int64 { return d.position }),
 		text("kind", func(d definition) string { return d.kind }),
@@ -86,7 +88,7 @@ func isWithinCommit(c *catalog.Catalog) bool {
 	})
 }
 
-func listDefinitions(c *catalog.Catalog, hidden func(catalog.TableID) int64) (list []definition) {
+func listDefinitions(c *catalog.Catalog, hidden func(catalog.TableID) int64, isOld func(*catalog.View) bool) (list []definition) {
 	add := func(kind, name, statement string) {
 		list = append(list, definition{int64(len(list) + 1), kind, name, statement})
 	}
@@ -125,7 +127,7 @@ func listDefinitions(c *catalog.Catalog, hidden func(catalog.TableID) int64) (li
 				if c.FrozenTable(name) != nil {
 					kind, noun = "rollup", "MATERIALIZED VIEW"
 				}
-				add(kind, name, createView(c, noun, view))
+				add(kind, name, createView(c, noun, view, isOld(view)))
 				addComments(noun, name, view.Comments)
 			}
 		}
@@ -232,10 +234,13 @@ func resumeSequence(table *catalog.Table, c catalog.Column) string {
 }
 
 // createView hides from the view's query the columns that were added to its relations later.
-func createView(c *catalog.Catalog, noun string, view *catalog.View) string {
+func createView(c *catalog.Catalog, noun string, view *catalog.View, isOld bool) string {
 	var options []string
 	if c.FrozenTable(view.Name) != nil {
 		options = append(options, "timescaledb.continuous")
+	}
+	if isOld {
+		options = append(options, catalog.UnrevisedOption)
 	}
 	for _, name := range slices.Sorted(maps.Keys(view.Uses)) {
 		var columns []catalog.Column

@@ -54,6 +54,19 @@ func (a Area) Widen(b Bucket, previous, next *Ends) (Area, error) {
 	return a, nil
 }
 
+// Across returns the area in a later bucket that has no points. A straight line is known only if there is a next point.
+func (a Area) Across(b Bucket, next *Ends) (_ Area, known bool, err error) {
+	from, to := a.Last, a.Last
+	if err := b.checkEmpty(&a.Ends, next); err != nil || a.Linear && next == nil {
+		return a, false, err
+	} else if next != nil {
+		to = next.First
+	}
+	a.Ends = Ends{a.at(from, to, b.Start), a.at(from, to, b.End)}
+	a.Sum = a.between(a.First, a.Last)
+	return a, true, nil
+}
+
 // Encode returns what DecodeArea reads.
 func (a Area) Encode() string {
 	return string(wire.AppendFloat(wire.AppendBool(appendPoints(nil, a.First, a.Last), a.Linear), a.Sum))

@@ -60,22 +60,31 @@ func (c Counter) Widen(b Bucket, previous, next *Ends) (Counter, error) {
 	if err := b.check(c.Ends, previous, next); err != nil {
 		return c, err
 	}
-	at := func(from, to Point, time int64) Point {
-		if to.Value < from.Value {
-			from.Value = 0
-		}
-		return Point{time, from.Value + (to.Value-from.Value)*share(from, to, time)}
-	}
 	if previous != nil && b.Start < c.First.Time {
-		c.First = at(previous.Last, c.First, b.Start)
+		c.First = countAt(previous.Last, c.First, b.Start)
 	}
 	if next != nil {
 		if next.First.Value < c.Last.Value {
 			c.Lost += c.Last.Value
 		}
-		c.Last = at(c.Last, next.First, b.End)
+		c.Last = countAt(c.Last, next.First, b.End)
 	}
 	return c, nil
+}
+
+// Across returns what is counted in a later bucket that has no points. That is known only if there is a next point.
+func (c Counter) Across(b Bucket, next *Ends) (_ Counter, known bool, err error) {
+	if err := b.checkEmpty(&c.Ends, next); err != nil || next == nil {
+		return c, false, err
+	}
+	return Counter{Ends: Ends{countAt(c.Last, next.First, b.Start), countAt(c.Last, next.First, b.End)}}, true, nil
+}
+
+func countAt(from, to Point, time int64) Point {
+	if to.Value < from.Value {
+		from.Value = 0
+	}
+	return Point{time, from.Value + (to.Value-from.Value)*share(from, to, time)}
 }
 
 // Encode returns what DecodeCounter reads.

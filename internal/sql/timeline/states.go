@@ -74,6 +74,14 @@ func (s States) WidenedDurationIn(state string, b Bucket, previous *States, pace
 	return total, b.check(s.Ends, &previous.Ends, nil)
 }
 
+// HeldDurationIn is WidenedDurationIn for a later bucket that has no points.
+func (s States) HeldDurationIn(state string, b Bucket) (total int64, err error) {
+	if s.final == state {
+		total = b.End - b.Start
+	}
+	return total, b.checkEmpty(&s.Ends, nil)
+}
+
 // At returns the state at a time, unless that is before the first point.
 func (s States) At(time int64, pace Pace) (state string, known bool) {
 	for p := range s.Periods(pace) {

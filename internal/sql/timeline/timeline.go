@@ -69,6 +69,12 @@ func (b Bucket) check(own Ends, previous, next *Ends) error {
 	return nil
 }
 
+// checkEmpty is check for a bucket that has no summary.
+func (b Bucket) checkEmpty(previous, next *Ends) error {
+	start := Point{Time: b.Start}
+	return b.check(Ends{start, start}, previous, next)
+}
+
 // share returns how far a time is on the way from one point to another.
 func share(from, to Point, time int64) float64 {
 	return float64(time-from.Time) / float64(to.Time-from.Time)

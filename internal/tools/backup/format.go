@@ -49,6 +49,8 @@ type Manifest struct {
 	Noted bool `json:"noted,omitempty"`
 	// Extended says that the pages list the stretches that were deleted. Those of release 0.4.0 have only tombstones.
 	Extended bool `json:"extended,omitempty"`
+	// Revised says that the cluster had version 7, so that each view that depends on earlier functions says so itself.
+	Revised bool `json:"revised,omitempty"`
 	// Follows has the manifests that were there before this one, and yet are named for its time or a later one.
 	Follows []string `json:"follows,omitempty"`
 	// Added, after a backup, is how many bytes its destination did not have yet.

@@ -64,6 +64,9 @@ func (s *schemaMaker) dropOwnViews(ctx context.Context, connection *pgx.Conn, ex
 }
 
 func (s *schemaMaker) make(ctx context.Context, connection *pgx.Conn) (err error) {
+	if err := keepOldFunctions(ctx, connection, s.manifest); err != nil {
+		return err
+	}
 	if s.omitted, err = s.replaceSchema(ctx, connection); err != nil {
 		return err
 	}

@@ -92,7 +92,9 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 	err = target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
 		rows.discard()
 		manifest = Manifest{Cluster: dest.cluster, Extended: true, Noted: true}
-		lines, err = takeSnapshot(ctx, connection, &rows, &manifest)
+		if manifest.Revised, err = hasRevisedViews(ctx, connection); err == nil {
+			lines, err = takeSnapshot(ctx, connection, &rows, &manifest)
+		}
 		if err == nil && !o.NoUsers {
 			err = connection.QueryRow(ctx, "SELECT shoal.export_accounts()").Scan(&manifest.Accounts)
 		}

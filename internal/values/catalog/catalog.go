@@ -199,6 +199,8 @@ type View struct {
 	// columns that it had when the view was made, which is all that the view sees.
 	Uses    map[string]int
 	Readers Readers `json:",omitempty"`
+	// Revised says that it was made at cluster version 7 or later, and without FunctionsOption.
+	Revised bool `json:",omitzero"`
 }
 
 // Settings are the cluster's settings.

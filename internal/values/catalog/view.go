@@ -4,6 +4,16 @@ package catalog
 // WITH (seen_columns.equipment = 6).
 const SeenColumnsOption = "seen_columns"
 
+// FunctionsOption makes a view as the release that it names would have, which must be UnrevisedRelease. Its buckets of months start on
+// the first, and if it is a roll-up, its functions know only the letters of ASCII.
+const FunctionsOption = "functions_of"
+
+// UnrevisedRelease is the last one before cluster version 7.
+const UnrevisedRelease = "0.5.0"
+
+// UnrevisedOption is FunctionsOption as CREATE VIEW takes it.
+const UnrevisedOption = FunctionsOption + " = '" + UnrevisedRelease + "'"
+
 // viewsUnder lists the views that a view reads, directly or through others.
 func (c *Catalog) viewsUnder(view *View) (names []string) {
 	seen := map[string]bool{}

@@ -11,18 +11,21 @@ CREATE TABLE text_readings (plant text, line text, device text, sensor text, ts 
 CREATE TABLE rejected_readings (plant text, line text, device text, sensor text, ts timestamptz, value double precision,
   reason text, received_at timestamptz, PRIMARY KEY (plant, line, device, sensor, ts, value));
 
+CREATE FUNCTION widths_between(width interval, origin timestamp, ts timestamp) RETURNS float8 IMMUTABLE
+RETURN floor(((date_part('year', ts) - date_part('year', origin)) * 12 + date_part('month', ts) - date_part('month', origin))
+  / nullif(date_part('year', width) * 12 + date_part('month', width), 0));
 CREATE FUNCTION time_bucket(bucket_width interval, ts timestamp, origin timestamp) RETURNS timestamp IMMUTABLE
 RETURN CASE WHEN date_trunc('month', bucket_width) = interval '0' THEN date_bin(bucket_width, ts, origin)
-  ELSE date_trunc('month', origin) + bucket_width * floor(
-    ((date_part('year', ts) - date_part('year', origin)) * 12 + date_part('month', ts) - date_part('month', origin))
-    / (date_part('year', bucket_width) * 12 + date_part('month', bucket_width))) END;
+  ELSE origin + bucket_width * (widths_between(bucket_width, origin, ts) - (origin + bucket_width * widths_between(bucket_width, origin, ts) > ts)::int) END;
+CREATE FUNCTION default_origin(bucket_width interval) RETURNS timestamp IMMUTABLE
+RETURN CASE WHEN date_trunc('month', bucket_width) = interval '0' THEN timestamp '2000-01-03' ELSE timestamp '2000-01-01' END;
 CREATE FUNCTION time_bucket(bucket_width interval, ts timestamp) RETURNS timestamp IMMUTABLE
-RETURN time_bucket(bucket_width, ts, timestamp '2000-01-03');
+RETURN time_bucket(bucket_width, ts, default_origin(bucket_width));
 CREATE FUNCTION time_bucket(bucket_width interval, ts timestamp, "offset" interval) RETURNS timestamp IMMUTABLE
 RETURN time_bucket(bucket_width, ts - "offset") + "offset";
 CREATE FUNCTION time_bucket(bucket_width interval, ts timestamptz, timezone text, origin timestamptz = NULL, "offset" interval = '0')
 RETURNS timestamptz IMMUTABLE
-RETURN (time_bucket(bucket_width, (ts AT TIME ZONE timezone) - "offset", coalesce(origin AT TIME ZONE timezone, '2000-01-03')) + "offset")
+RETURN (time_bucket(bucket_width, (ts AT TIME ZONE timezone) - "offset", coalesce(origin AT TIME ZONE timezone, default_origin(bucket_width))) + "offset")
   AT TIME ZONE timezone;
 CREATE FUNCTION time_bucket(bucket_width interval, ts timestamptz) RETURNS timestamptz IMMUTABLE
 RETURN time_bucket(bucket_width, ts AT TIME ZONE 'UTC') AT TIME ZONE 'UTC';

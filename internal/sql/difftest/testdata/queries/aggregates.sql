@@ -96,3 +96,12 @@ SELECT device, ts, count(*) OVER (PARTITION BY plant, line, device ORDER BY valu
 
 -- A partition with a value that is not finite, before others.
 SELECT p, n, avg(v) OVER (PARTITION BY p), max(v * 2) OVER w, stddev(v) OVER w FROM (VALUES (1, 1, 'NaN'::float8), (1, 2, 1), (2, 1, 2), (2, 2, 3), (3, 1, NULL), (3, 2, 'Infinity'), (3, 3, 4), (4, 1, 5)) t (p, n, v) WINDOW w AS (PARTITION BY p ORDER BY n ROWS 1 PRECEDING)
+SELECT regr_slope(1, NULL), corr(NULL, NULL), covar_pop('2', value), regr_r2(value, NULL) FROM readings WHERE sensor = 'running'
+SELECT CASE n WHEN 1 THEN 'a' ELSE 'b' END, CASE WHEN n = 1 THEN 'a' ELSE 'b' END, grouping(CASE n WHEN 1 THEN 'a' ELSE 'b' END, CASE WHEN n = 1 THEN 'a' ELSE 'b' END), count(*)
+  FROM (VALUES (1), (2), (3)) t (n) GROUP BY GROUPING SETS ((CASE n WHEN 1 THEN 'a' ELSE 'b' END), (CASE WHEN n = 1 THEN 'a' ELSE 'b' END)) ORDER BY 1, 2
+SELECT nullif(n, 1), CASE n WHEN 1 THEN NULL ELSE n END, CASE WHEN n = 1 THEN NULL ELSE n END, count(*) FROM (VALUES (1), (2), (3)) t (n)
+  GROUP BY CUBE (nullif(n, 1), CASE n WHEN 1 THEN NULL ELSE n END, CASE WHEN n = 1 THEN NULL ELSE n END) ORDER BY 1, 2, 3, 4
+SELECT b IS NOT NULL, b IS NOT UNKNOWN, b IS TRUE, b IS NOT DISTINCT FROM true, count(*) FROM (VALUES (true), (false), (NULL)) t (b)
+  GROUP BY GROUPING SETS (b IS NOT NULL, b IS NOT UNKNOWN, b IS TRUE, b IS NOT DISTINCT FROM true) HAVING count(*) IS NOT NULL ORDER BY 1, 2, 3, 4
+SELECT n NOT IN (1, 2), n NOT BETWEEN 1 AND 2, n BETWEEN 1 AND 2, n >= 1 AND n <= 2, count(*) FROM (VALUES (1), (2), (3)) t (n)
+  GROUP BY GROUPING SETS (n NOT IN (1, 2), n NOT BETWEEN 1 AND 2, n BETWEEN 1 AND 2, n >= 1 AND n <= 2) ORDER BY 1, 2, 3, 4, 5

@@ -67,3 +67,8 @@ SELECT model, tag FROM models LEFT JOIN LATERAL unnest(tags) AS tag ON true
 SELECT model FROM models WHERE 'hydraulic' = ANY(tags)
 SELECT i FROM generate_subscripts(ARRAY['a', 'b'], 1) i
 SELECT ARRAY(SELECT model FROM models ORDER BY 1), ARRAY(SELECT 1 WHERE false)
+SELECT s, lower(s), upper(s), initcap(s), lower(s COLLATE "C"), upper(trim(s COLLATE "C") || 'é'), s ILIKE 'öl%', s NOT ILIKE '%ΣΟΣ', s COLLATE "C" ILIKE 'öl%',
+  s ILIKE ANY (ARRAY['%STRAßE', '_ZMIR']), s::char(12) ILIKE 'НАСОС%', s ~* '^öl', s SIMILAR TO '[[:alpha:]]+', substring(s FROM '\w+'), regexp_replace(s, '\y', '|', 'g'),
+  regexp_split_to_array(s, '\W+'), regexp_count(s, '[[:upper:]]'), substring(s SIMILAR '\W*#"[[:alpha:]]+#"%' ESCAPE '#')
+  FROM (VALUES ('Ölpumpe'), ('große straße'), ('İzmir'), ('ısı'), ('δρόμος ίσος'), ('Насос 2é'), ('ǆungla o''été'), ('温度 °C'), ('Ⱥⱥ')) t (s) ORDER BY s
+SELECT current_setting('lc_ctype'), current_setting('lc_collate'), format_type(16, 0), format_type(23, 4), format_type(701, 8), format_type(1000, 1), format_type(25, 8), format_type(1043, 8)

@@ -117,3 +117,5 @@ SELECT date_trunc('week', ts), ts::date, count(*) FROM readings GROUP BY 1, 2
 SELECT date_trunc('week', ts), count(*) FILTER (WHERE extract(day FROM ts) = 31) FROM readings GROUP BY 1
 SELECT day, n, avg(n) OVER (ORDER BY day RANGE interval '1 day' PRECEDING) FROM (SELECT ts::date AS day, count(*) AS n FROM readings GROUP BY 1) d
 SELECT device, count(*) FROM readings WHERE (ts, interval '1 hour') OVERLAPS (timestamptz '2024-03-31 01:00Z', interval '8 hours') GROUP BY 1
+SELECT o, t, time_bucket('1 month', t, o), time_bucket('3 months', t, 'America/Chicago', o), time_bucket('1 year', t::timestamp, o::timestamp)
+  FROM generate_series(timestamptz '2023-12-01Z', '2024-05-01Z', '101 hours') t, unnest('{2020-01-15 06:00Z, 2020-01-31 23:00Z, 2020-02-29 12:00Z}'::timestamptz[]) o ORDER BY 1, 2
