@@ -33,8 +33,8 @@ func (x *execution) define(tree *pg.Node) (tag string, err error) {
 }
 
 func (x *execution) applyDefinition(s define.Statement, edit func(func(*catalog.Catalog) error) error) error {
-	// The edit needs only the text and the path.
-	s.Source, s.Now, s.Evaluate = &parse.Statement{Text: x.source.Text, Path: x.SearchPath()}, x.Clock, x.evaluate
+	// The edit needs no shape and no literals.
+	s.Source, s.Now, s.Evaluate = &parse.Statement{Text: x.source.Text, Path: x.SearchPath(), Restored: x.InRestore()}, x.Clock, x.evaluate
 	var notices []string
 	err := edit(func(c *catalog.Catalog) (err error) {
 		notices, err = s.Apply(c)

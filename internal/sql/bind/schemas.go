@@ -90,9 +90,9 @@ func (b *binder) checkNotKept(at int32, schema, name string) {
 	}
 }
 
-// checkDatabase passes a stored text, which may be from before the database in a name counted.
+// checkDatabase passes a stored or restored text, which may be from before the database in a name counted.
 func (b *binder) checkDatabase(at int32, names ...string) {
-	if err := pgcatalog.CheckDatabase(names...); err != nil && !b.stored {
+	if err := pgcatalog.CheckDatabase(names...); err != nil && !b.stored && !b.source.Restored {
 		b.check(at, err)
 	}
 }

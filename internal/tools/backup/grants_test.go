@@ -6,6 +6,7 @@ import (
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
+	"shoal/internal/values/catalog"
 )
 
 const allGrants = "SELECT coalesce(string_agg(table_name || ' ' || grantee, ', ' ORDER BY table_name, grantee), '') FROM information_schema.table_privileges"
@@ -49,5 +50,21 @@ func TestOnlyABackupFromBeforeGrantsOpensSmallTablesToLimitedUsers(t *testing.T)
 	mustRun(t, connection, "REVOKE SELECT ON notes FROM ann")
 	if _, restored := copyCluster(t, c); valueOf(t, restored, allGrants) != "" {
 		t.Errorf("a backup with no grants gives %s", valueOf(t, restored, allGrants))
+	}
+}
+
+func TestAViewThatAnEarlierReleaseTookWithAnotherDatabaseIsRestored(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	mustRun(t, c.Connect(0), "CREATE TABLE notes AS SELECT 7 AS n", "CREATE VIEW shown AS TABLE notes")
+	err := c.Node(0).Meta().ChangeCatalog(t.Context(), func(stored *catalog.Catalog) error {
+		stored.Views["shown"].Query = "TABLE tsdb.public.notes"
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, restored := copyCluster(t, c); valueOf(t, restored, "TABLE shown") != "7" {
+		t.Error("the view shows something else")
 	}
 }
