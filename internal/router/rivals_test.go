@@ -88,14 +88,14 @@ func (r *rivalry) WriteReadings(ctx context.Context, readings []backend.Reading,
 	return r.Router.WriteReadings(ctx, readings, options)
 }
 
-func (r *rivalry) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure) error {
+func (r *rivalry) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure, by backend.Author) error {
 	r.interrupt()
-	return r.Router.DeleteReadings(ctx, snapshot, table, doomed)
+	return r.Router.DeleteReadings(ctx, snapshot, table, doomed, by)
 }
 
-func (r *rivalry) RemoveRejected(ctx context.Context, since topology.Stamp, readings []backend.Reading) error {
+func (r *rivalry) RemoveRejected(ctx context.Context, since topology.Stamp, readings []backend.Reading, by backend.Author) error {
 	r.interrupt()
-	return r.Router.RemoveRejected(ctx, since, readings)
+	return r.Router.RemoveRejected(ctx, since, readings, by)
 }
 
 func (r *rivalry) BackfillReadings(options backend.WriteOptions) backend.ReadingStream {

@@ -158,9 +158,9 @@ func (w pausingWriter) WriteReadings(ctx context.Context, readings []backend.Rea
 	return w.Writer.WriteReadings(ctx, readings, options)
 }
 
-func (w pausingWriter) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+func (w pausingWriter) Save(ctx context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
 	cpu.From(ctx).Pause()
-	return w.Writer.Save(ctx, mutations)
+	return w.Writer.Save(ctx, mutations, by)
 }
 
 func (w pausingWriter) AwaitVisible(ctx context.Context, stamp topology.Stamp) error {

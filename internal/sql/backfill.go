@@ -93,7 +93,7 @@ func (x *execution) MoveRejected(name, condition string) (int64, error) {
 		err.Hint = "Commit the change first, and call it by itself."
 		return 0, err
 	}
-	if err := cmp.Or(x.checkWritable("shoal.backfill"), checkBackfill(table), backend.AdmitWrite(x.ctx, x.catalog, x.session.transaction.Pending.Holder(), table.ID, rejected.ID)); err != nil {
+	if err := cmp.Or(x.checkWritable("shoal.backfill"), checkBackfill(table), backend.AdmitWrite(backend.Author{Holder: x.session.transaction.Pending.Holder()}, x.catalog, table.ID, rejected.ID)); err != nil {
 		return 0, err
 	}
 	x.session.recent = sharedSnapshot{}

@@ -35,7 +35,7 @@ func (x *execution) NextValues(sequences []*catalog.Sequence) ([]system.Counter,
 			m := sequence.Row(s)
 			m.Old = []types.Value{types.NewInt(-1)}
 			return m
-		}))
+		}), backend.Author{})
 		conflict, answered := errors.AsType[*backend.ConflictError](err)
 		if !answered {
 			return nil, err

@@ -22,10 +22,10 @@ type contesting struct {
 	saves, kept int
 }
 
-func (c *contesting) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+func (c *contesting) Save(ctx context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
 	time.Sleep(c.round)
 	c.saves++
-	stamp, err := c.Cluster.Save(ctx, mutations)
+	stamp, err := c.Cluster.Save(ctx, mutations, by)
 	if conflict, lost := errors.AsType[*backend.ConflictError](err); lost {
 		if err := backend.TimesheetOf(ctx).Contend(); err != nil {
 			return 0, err

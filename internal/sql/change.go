@@ -374,7 +374,7 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 		request.Snapshot.Store(new(x.snapshot))
 		defer request.Snapshot.Store(nil)
 	}
-	err = x.session.engine.committer.SaveRows(backend.NamedIn(x.session.writing(x.ctx), x.snapshot.Catalog), func(newest commit.StoredRows, moved bool) (mutations []backend.Mutation, err error) {
+	err = x.session.engine.committer.SaveRows(x.ctx, x.session.author(x.snapshot.Catalog), func(newest commit.StoredRows, moved bool) (mutations []backend.Mutation, err error) {
 		// A statement that names one key acts on whichever row has it.
 		if moved && c.Kind != bind.Insert && c.key == nil || len(newest) > 0 && c.query != c.keeping {
 			return nil, errStartAgain

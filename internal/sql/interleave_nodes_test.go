@@ -32,9 +32,9 @@ func (h hooked) beforeWrite() {
 	}
 }
 
-func (h hooked) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+func (h hooked) Save(ctx context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
 	h.beforeWrite()
-	return h.Writer.Save(ctx, mutations)
+	return h.Writer.Save(ctx, mutations, by)
 }
 
 func (h hooked) WriteReadings(ctx context.Context, readings []backend.Reading, options backend.WriteOptions) ([]backend.Rejection, error) {

@@ -16,15 +16,15 @@ type weighing struct {
 	excess int
 }
 
-func (c *weighing) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
-	return c.SaveAfter(ctx, mutations, backend.Prelude{})
+func (c *weighing) Save(ctx context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
+	return c.SaveAfter(ctx, mutations, backend.Prelude{}, by)
 }
 
-func (c *weighing) SaveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude) (topology.Stamp, error) {
+func (c *weighing) SaveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude, by backend.Author) (topology.Stamp, error) {
 	for _, m := range mutations {
 		c.excess += m.StoredExcess
 	}
-	return c.Cluster.SaveAfter(ctx, mutations, after)
+	return c.Cluster.SaveAfter(ctx, mutations, after, by)
 }
 
 func TestACommitSaysHowLargeTheRowsAreThatItReplaces(t *testing.T) {

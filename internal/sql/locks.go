@@ -60,7 +60,7 @@ func (x *execution) mayStartAgain(p *Prepared) bool {
 // admitWrite fails if another transaction has locked a table that the statement is about to write, or if its deadline has passed.
 func (x *execution) admitWrite(table *catalog.Table) error {
 	t := &x.session.transaction
-	return cmp.Or(x.session.checkDeadline(x.ctx), x.mayWait(backend.AdmitWrite(x.session.writing(x.ctx), x.catalog, t.Pending.Holder(), table.ID)), t.admitReadings(table))
+	return cmp.Or(x.session.checkDeadline(x.ctx), x.mayWait(backend.AdmitWrite(x.session.author(nil), x.catalog, table.ID)), t.admitReadings(table))
 }
 
 // mayWait takes the error of a write that has told its client nothing. If a lock is the cause, it can run again on another snapshot.

@@ -44,7 +44,7 @@ type meddling struct {
 	save func(context.Context, []backend.Mutation) (topology.Stamp, error)
 }
 
-func (m meddling) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+func (m meddling) Save(ctx context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
 	return m.save(ctx, mutations)
 }
 
@@ -79,8 +79,8 @@ func TestPartOfAConflictProvesNoDuplicate(t *testing.T) {
 	c.Session(t).Must("CREATE TABLE m (k int PRIMARY KEY); INSERT INTO m VALUES (1)")
 	once(t, c, "UPDATE m SET k = 2")
 	s := meddling{c, func(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
-		_, _ = c.Save(ctx, nil)
-		stamp, err := c.Save(ctx, mutations[1:])
+		_, _ = c.Save(ctx, nil, backend.Author{})
+		stamp, err := c.Save(ctx, mutations[1:], backend.Author{})
 		err.(*backend.ConflictError).Conflicts[0].Mutation = 1 //nolint:errorlint // the test's own
 		return stamp, err
 	}}.session(t)

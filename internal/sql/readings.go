@@ -17,7 +17,8 @@ func (x *execution) newLoader(table *catalog.Table, config load.Config) *load.Lo
 	c := x.config()
 	config.Statement, config.Writer, config.Spools, config.AwaitTurn = loading{x.session}, c.Writer, c.Spools, c.AwaitTurn
 	config.Snapshot, config.Table, config.Plants, config.Alone = &x.snapshot, table, x.plants, x.aloneWithReadings()
-	return load.New(backend.Holding(backend.NamedIn(x.session.writing(x.ctx), x.snapshot.Catalog), x.session.transaction.Pending.Holder()), config)
+	config.By = x.session.author(x.snapshot.Catalog)
+	return load.New(x.ctx, config)
 }
 
 // loading is a session as a load.Statement.

@@ -37,9 +37,9 @@ func (c timed) Read(ctx context.Context, read *backend.Read, consume func([]byte
 	return c.Cluster.Read(ctx, read, consume)
 }
 
-func (c timed) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+func (c timed) Save(ctx context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
 	c.steps[backend.TimesheetOf(ctx)]++
-	return c.Cluster.Save(ctx, mutations)
+	return c.Cluster.Save(ctx, mutations, by)
 }
 
 func TestAStatementsStepsShareOneDeadline(t *testing.T) {
@@ -106,11 +106,11 @@ func (c *delaying) Read(ctx context.Context, read *backend.Read, consume func([]
 	return c.Cluster.Read(ctx, read, consume)
 }
 
-func (c *delaying) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+func (c *delaying) Save(ctx context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
 	if request := backend.TimesheetOf(ctx); request != nil {
 		c.before = append(c.before, request.Age())
 	}
-	return c.Cluster.Save(ctx, mutations)
+	return c.Cluster.Save(ctx, mutations, by)
 }
 
 func TestAMessagesStatementsShareTheTimeThatTheyWereHeldUp(t *testing.T) {
@@ -240,9 +240,9 @@ func TestAContendedWriteHasOnlyOneDeadline(t *testing.T) {
 // sluggish is a node whose commits each take a while.
 type sluggish struct{ *sqltest.Cluster }
 
-func (c sluggish) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+func (c sluggish) Save(ctx context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
 	time.Sleep(50 * time.Millisecond)
-	return c.Cluster.Save(ctx, mutations)
+	return c.Cluster.Save(ctx, mutations, by)
 }
 
 func TestWritesThatQueueForARowAreAnsweredInTime(t *testing.T) {

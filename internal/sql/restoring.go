@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"context"
 	"maps"
 	"slices"
 
@@ -30,12 +29,9 @@ func (x *execution) TakeClosed(name string) catalog.TableID {
 	return id
 }
 
-// writing returns the context of the session's writes.
-func (s *Session) writing(ctx context.Context) context.Context {
-	if s.restores {
-		return backend.Restoring(ctx, s.restored)
-	}
-	return ctx
+// author describes the session's writes of tables that it named in a stored catalog, which may be nil.
+func (s *Session) author(named *catalog.Catalog) backend.Author {
+	return backend.Author{Named: named, Holder: s.transaction.Pending.Holder(), Restores: s.restores, Only: s.restored}
 }
 
 // checkRestored fails if a statement uses a table of which only a part may be there.

@@ -182,9 +182,9 @@ type floored struct {
 	floor *topology.Stamp
 }
 
-func (f floored) SaveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude) (topology.Stamp, error) {
+func (f floored) SaveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude, by backend.Author) (topology.Stamp, error) {
 	*f.floor = after.Stamp
-	return f.Cluster.SaveAfter(ctx, mutations, after)
+	return f.Cluster.SaveAfter(ctx, mutations, after, by)
 }
 
 func TestStatementIsStampedAboveTheWriteThatItGaveWayTo(t *testing.T) {

@@ -36,7 +36,7 @@ func (s committing) ListRows(ctx context.Context, snapshot backend.Snapshot, tab
 // saved nothing, since clients take an ordinary error for a rollback.
 func (s *Session) save(ctx context.Context) error {
 	t := &s.transaction
-	rejections, savedMore, err := s.engine.committer.Save(backend.NamedIn(s.writing(ctx), t.named), &t.Work, committing{s})
+	rejections, savedMore, err := s.engine.committer.Save(ctx, &t.Work, committing{s}, s.author(t.named))
 	if err != nil {
 		return err
 	}

@@ -75,7 +75,7 @@ func (x *execution) admitCounter(s *catalog.Sequence) error {
 		if column.Sequence.ID != s.ID || table.ID >= catalog.FirstPrivateID {
 			continue
 		}
-		if err := backend.AdmitWrite(x.session.writing(x.ctx), stored, t.Pending.Holder(), table.ID); err != nil {
+		if err := backend.AdmitWrite(x.session.author(nil), stored, table.ID); err != nil {
 			x.counterLocked = true
 			return err
 		}

@@ -27,7 +27,7 @@ type farCounters struct {
 	outage time.Time
 }
 
-func (c *farCounters) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+func (c *farCounters) Save(ctx context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
 	const steps, step = 3, 170 * time.Millisecond
 	request := deadline.Of(ctx)
 	for i := 0; i < steps && mutations[0].Table == catalog.SequenceTable; i++ {
@@ -42,7 +42,7 @@ func (c *farCounters) Save(ctx context.Context, mutations []backend.Mutation) (t
 		request.NoteWait(wait)
 		request.NoteStep(wait)
 	}
-	return c.Cluster.Save(ctx, mutations)
+	return c.Cluster.Save(ctx, mutations, by)
 }
 
 // runBeside runs a message while others insert single rows. It returns how long it took.
@@ -139,11 +139,11 @@ type firstDraw struct {
 	next, changes int64
 }
 
-func (c *firstDraw) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+func (c *firstDraw) Save(ctx context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
 	if m := mutations[0]; m.Table == catalog.SequenceTable {
 		c.next, c.changes = cmp.Or(c.next, m.New[0].Int()), c.changes+1
 	}
-	return c.Cluster.Save(ctx, mutations)
+	return c.Cluster.Save(ctx, mutations, by)
 }
 
 func TestAListOfRowsDrawsOnlyForThoseThatTakeTheDefault(t *testing.T) {
@@ -241,12 +241,12 @@ type rowsLost struct {
 	failed, triedAgain bool
 }
 
-func (c *rowsLost) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+func (c *rowsLost) Save(ctx context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
 	c.triedAgain = c.failed
 	if c.failed = c.failed || mutations[0].Table != catalog.SequenceTable; c.failed {
 		return 0, sqlstate.Errorf(sqlstate.Unavailable, "no majority")
 	}
-	return c.Cluster.Save(ctx, mutations)
+	return c.Cluster.Save(ctx, mutations, by)
 }
 
 func TestARefusalDoesNotWaitForValuesToBeGivenBack(t *testing.T) {

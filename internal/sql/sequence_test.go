@@ -45,9 +45,9 @@ type countedSaves struct {
 	count int
 }
 
-func (c *countedSaves) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+func (c *countedSaves) Save(ctx context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
 	c.count++
-	return c.Cluster.Save(ctx, mutations)
+	return c.Cluster.Save(ctx, mutations, by)
 }
 
 func TestAFetchTakesAsManyValuesAtOnceAsTheLastUsed(t *testing.T) {

@@ -105,9 +105,9 @@ type Writer interface {
 	StreamReadings(options WriteOptions) ReadingStream
 	// Save applies all the mutations or none. It returns a *ConflictError if a row is not
 	// as its mutation expects. The caller must await the stamp before it reports success.
-	Save(ctx context.Context, mutations []Mutation) (topology.Stamp, error)
+	Save(ctx context.Context, mutations []Mutation, by Author) (topology.Stamp, error)
 	// SaveAfter is Save for mutations that must follow something else.
-	SaveAfter(ctx context.Context, mutations []Mutation, after Prelude) (topology.Stamp, error)
+	SaveAfter(ctx context.Context, mutations []Mutation, after Prelude, by Author) (topology.Stamp, error)
 	// Barrier takes tables of rows that the catalog has locked. When it returns, each Save that changes one
 	// of them is visible, or is applied to no table while the lock lasts, except those of its holder.
 	Barrier(ctx context.Context, tables []*catalog.Table) error
@@ -123,8 +123,6 @@ type Prelude struct {
 	// They are stamped above all that it made visible, and are not applied if it fails. Another
 	// writer can still break a hold, so they may conflict afterwards.
 	Step func() error
-	// Holder is the key of the pending commit whose locks the mutations may pass.
-	Holder uint64
 }
 
 // AtomicReadings is how many readings a device may have in one write, for all to become visible together.

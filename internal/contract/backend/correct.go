@@ -16,7 +16,7 @@ type Corrector interface {
 	// DeleteReadings removes what a snapshot shows of a series table in some windows, and nothing
 	// that was written after it. doomed is in the order of its devices. Each device loses its
 	// readings at one stamp, and all have once the call returns no error. It may return a CorrectedError.
-	DeleteReadings(ctx context.Context, snapshot Snapshot, table catalog.TableID, doomed []Erasure) error
+	DeleteReadings(ctx context.Context, snapshot Snapshot, table catalog.TableID, doomed []Erasure, by Author) error
 	// BackfillReadings is Writer.StreamReadings, except that a reading is saved wherever its
 	// time is vacant.
 	BackfillReadings(options WriteOptions) ReadingStream
@@ -24,7 +24,7 @@ type Corrector interface {
 	// It saves nothing, and reorders the list. The snapshot's catalog may be a transaction's own.
 	ForeseeReadings(ctx context.Context, snapshot Snapshot, readings []Reading) (Foreseen, error)
 	// RemoveRejected deletes those rows of tables of rejected readings that have not changed after a stamp. It reorders the list.
-	RemoveRejected(ctx context.Context, since topology.Stamp, readings []Reading) error
+	RemoveRejected(ctx context.Context, since topology.Stamp, readings []Reading, by Author) error
 	// LastCorrections returns, for the tables that have had a deletion or a backfill, a stamp that
 	// each further one raises. None is above the given one.
 	LastCorrections(ctx context.Context, stamp topology.Stamp) (map[catalog.TableID]topology.Stamp, error)

@@ -2,7 +2,6 @@ package backend
 
 import (
 	"cmp"
-	"context"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -50,18 +49,15 @@ func CheckNames(named, c *catalog.Catalog, tables ...catalog.TableID) error {
 	return nil
 }
 
-type namedKey struct{}
-
-// NamedIn returns the context of writes whose client named their tables in a stored catalog.
-func NamedIn(ctx context.Context, c *catalog.Catalog) context.Context {
-	return context.WithValue(ctx, namedKey{}, c)
-}
-
-type restorerKey struct{}
-
-// Restoring returns the context of a restore's own writes, which its closed tables of rows take. Unless only is 0, no other table takes them, nor that one once it is open.
-func Restoring(ctx context.Context, only catalog.TableID) context.Context {
-	return context.WithValue(ctx, restorerKey{}, only)
+// Author is what a write may do, and what it relies on. The zero value is for the node's own writes, which name tables by their ids.
+type Author struct {
+	// Named, unless it is nil, is the stored catalog in which a client named the tables.
+	Named *catalog.Catalog
+	// Holder, unless it is 0, is the key of the pending transaction whose locks the write may pass, which is its own.
+	Holder uint64
+	// Restores marks a restore's own write, which its closed tables of rows take. Unless Only is 0, no other table takes it, nor that one once it is open.
+	Restores bool
+	Only     catalog.TableID
 }
 
 // ErrRestoreEnded is the error of a restore whose table is no longer the one that it closed.
@@ -70,16 +66,15 @@ func ErrRestoreEnded() error {
 }
 
 // checkOpen keeps a restore's writes and all others apart. A table of readings is closed with the one that keeps those which it rejects.
-func checkOpen(ctx context.Context, c *catalog.Catalog, id catalog.TableID) error {
-	only, restores := ctx.Value(restorerKey{}).(catalog.TableID)
-	if only != 0 && (only != id || !slices.Contains(c.Restoring, id)) {
+func checkOpen(by Author, c *catalog.Catalog, id catalog.TableID) error {
+	if by.Only != 0 && (by.Only != id || !slices.Contains(c.Restoring, id)) {
 		return ErrRestoreEnded()
 	}
 	if len(c.Restoring) == 0 {
 		return nil
 	}
 	table := c.TableByID(id)
-	if table == nil || restores && table.Kind != catalog.SeriesTable {
+	if table == nil || by.Restores && table.Kind != catalog.SeriesTable {
 		return nil
 	}
 	for _, written := range [...]catalog.TableID{id, table.Rejected} {
@@ -90,36 +85,18 @@ func checkOpen(ctx context.Context, c *catalog.Catalog, id catalog.TableID) erro
 	return nil
 }
 
-type holderKey struct{}
-
-// Holding returns the context of changes to readings that pass the locks of one pending transaction, which is their own.
-func Holding(ctx context.Context, holder uint64) context.Context {
-	if holder == 0 {
-		return ctx
-	}
-	return context.WithValue(ctx, holderKey{}, holder)
-}
-
-// AdmitReadings is AdmitWrite for any change to readings or rejected readings. No barrier stops those, so they
-// are checked again once they are visible.
-func AdmitReadings(ctx context.Context, c *catalog.Catalog, tables ...catalog.TableID) error {
-	holder, _ := ctx.Value(holderKey{}).(uint64)
-	return AdmitWrite(ctx, c, holder, tables...)
-}
-
-// AdmitWrite is CheckTables and CheckNames, and also fails if a transaction other than holder, which may be 0, has locked one
-// of the tables. Every write is checked against a catalog that was read after the write arrived.
-func AdmitWrite(ctx context.Context, c *catalog.Catalog, holder uint64, tables ...catalog.TableID) error {
+// AdmitWrite is CheckTables and CheckNames, and also fails if another's transaction or restore has one of the tables. Every write is checked
+// against a catalog that was read after the write arrived. No barrier stops changes to readings, so those are checked again once they are visible.
+func AdmitWrite(by Author, c *catalog.Catalog, tables ...catalog.TableID) error {
 	for _, id := range tables {
-		if err := checkOpen(ctx, c, id); err != nil {
+		if err := checkOpen(by, c, id); err != nil {
 			return err
 		}
-		if key := c.LockHolder(id); key != 0 && key != holder {
+		if key := c.LockHolder(id); key != 0 && key != by.Holder {
 			return errLocked("table %q is locked by another transaction's DROP, TRUNCATE, RENAME or LOCK TABLE", c.TableByID(id).Name)
 		}
 	}
-	named, _ := ctx.Value(namedKey{}).(*catalog.Catalog)
-	return cmp.Or(CheckTables(c, tables...), CheckNames(named, c, tables...))
+	return cmp.Or(CheckTables(c, tables...), CheckNames(by.Named, c, tables...))
 }
 
 // TablesOf adds to tables those of some readings.

@@ -7,8 +7,9 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// WriteOptions is what a caller has done ahead of a write of readings. The zero value is nothing.
+// WriteOptions is who writes some readings, and what they have done ahead of that. The zero value is for the node's own writes.
 type WriteOptions struct {
+	By Author
 	// Snapshot was taken after the request arrived, and only a moment ago. That spares the write a read of the clock.
 	Snapshot *Snapshot
 	// Since, unless it is 0, is the stamp at which the request began, or read what it writes. It undoes no DELETE after that.

@@ -32,13 +32,13 @@ const (
 )
 
 // DeleteReadings removes readings, as backend.Corrector describes.
-func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure) error {
+func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure, by backend.Author) error {
 	var ticket admission.Ticket
 	if err := w.admission.Admit(&ticket, admission.Work{Kind: admission.Write}); err != nil {
 		return err
 	}
 	defer ticket.Leave(0)
-	s := readingStream{writer: w, tables: []catalog.TableID{table}}
+	s := readingStream{writer: w, options: backend.WriteOptions{By: by}, tables: []catalog.TableID{table}}
 	err, corrected := errFlattened, map[keys.Key]bool{}
 	for tries := 0; tries < maxHeldRounds && errors.Is(err, errFlattened); tries++ {
 		err = s.delete(ctx, snapshot, table, doomed, corrected)
@@ -52,7 +52,7 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, 
 	if err := w.asker.AwaitVisible(deadline.WithArrival(ctx, w.scheduler, s.large), s.highest); err != nil {
 		return ask.Unknown("the readings are deleted, but that is not known to be visible", err)
 	}
-	if err := s.confirm(ctx); err != nil {
+	if err := s.confirm(); err != nil {
 		return ask.Unknown("the readings are deleted, but a copy of their table or a roll-up may still have them", err)
 	}
 	switch {
@@ -90,7 +90,7 @@ func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, t
 	if err := work.checkSize(); err != nil {
 		return err
 	}
-	if err := s.checkLocks(ctx); err != nil {
+	if err := s.checkLocks(); err != nil {
 		return err
 	}
 	for _, sensor := range work.Sensors {

@@ -62,7 +62,7 @@ func (s *readingStream) keepRejected(ctx context.Context, snapshot backend.Snaps
 		for j := range readings[i] {
 			readings[i][j].Table = keptIn
 		}
-		if err := backend.AdmitReadings(ctx, s.writer.asker.NewestCatalog(), keptIn); err != nil {
+		if err := backend.AdmitWrite(s.options.By, s.writer.asker.NewestCatalog(), keptIn); err != nil {
 			return nil, err
 		}
 		s.rejectedInto = backend.TablesOf(s.rejectedInto, readings[i][:1])
@@ -165,13 +165,13 @@ func (r *rejects) appendOutcomes(dst []backend.Rejection) []backend.Rejection {
 }
 
 // RemoveRejected deletes the rows of rejected readings, as backend.Corrector describes.
-func (w *Writer) RemoveRejected(ctx context.Context, since topology.Stamp, readings []backend.Reading) error {
+func (w *Writer) RemoveRejected(ctx context.Context, since topology.Stamp, readings []backend.Reading, by backend.Author) error {
 	large := len(readings) > largeReadings
-	s := readingStream{writer: w, large: large, bulk: large, tables: backend.TablesOf(nil, readings)}
+	s := readingStream{writer: w, options: backend.WriteOptions{By: by}, large: large, bulk: large, tables: backend.TablesOf(nil, readings)}
 	ctx = deadline.WithArrival(ctx, w.scheduler, large)
 	inTurn(cpu.From(ctx), func() { sortForAppend(readings) })
 	for wave, rest := asSaved.firstChunks(readings); len(wave) > 0; wave, rest = asSaved.firstChunks(rest) {
-		err := s.checkLocks(ctx)
+		err := s.checkLocks()
 		if err == nil {
 			err = s.log(ctx, &unrejects{appends{readings: wave}, since}, since, spanOf(wave))
 		}

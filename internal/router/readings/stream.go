@@ -99,7 +99,7 @@ func (s *readingStream) Finish(ctx context.Context) error {
 	if err := s.writer.asker.AwaitVisible(ctx, s.highest); err != nil {
 		return ask.Unknown("the readings are saved, but are not known to be visible", err)
 	}
-	if err := s.confirm(ctx); err != nil {
+	if err := s.confirm(); err != nil {
 		return ask.Unknown("only some of the readings are known to be kept", err)
 	}
 	return nil
@@ -107,14 +107,14 @@ func (s *readingStream) Finish(ctx context.Context) error {
 
 // confirm fails if a lock or a roll-up's freezing may have overtaken the stream's changes, which are visible.
 // Nothing stops such changes, so they must not be acknowledged.
-func (s *readingStream) confirm(ctx context.Context) error {
+func (s *readingStream) confirm() error {
 	newest := s.writer.asker.NewestCatalog()
-	return cmp.Or(backend.AdmitReadings(ctx, newest, s.tables...), backend.AdmitReadings(ctx, newest, s.rejectedInto...), s.oldest.check(newest, s.highest, s.highest))
+	return cmp.Or(backend.AdmitWrite(s.options.By, newest, s.tables...), backend.AdmitWrite(s.options.By, newest, s.rejectedInto...), s.oldest.check(newest, s.highest, s.highest))
 }
 
 // checkLocks fails unless the stream may change its tables.
-func (s *readingStream) checkLocks(ctx context.Context) error {
-	return backend.AdmitReadings(ctx, s.writer.asker.NewestCatalog(), s.tables...)
+func (s *readingStream) checkLocks() error {
+	return backend.AdmitWrite(s.options.By, s.writer.asker.NewestCatalog(), s.tables...)
 }
 
 // admit runs the work on a batch once it is its turn.
@@ -131,7 +131,7 @@ func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, w
 	}
 	s.since = cmp.Or(s.since, snapshot.Stamp)
 	s.tables = backend.TablesOf(s.tables, readings)
-	if err := s.checkLocks(ctx); err != nil {
+	if err := s.checkLocks(); err != nil {
 		return err
 	}
 	pass, err := s.passFor(ctx, readings, snapshot.Now)

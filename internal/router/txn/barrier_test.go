@@ -36,8 +36,8 @@ type savedBy struct {
 	coordinator *txn.Coordinator
 }
 
-func (s savedBy) Save(_ context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
-	return s.coordinator.Save(context.Background(), mutations)
+func (s savedBy) Save(_ context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
+	return s.coordinator.Save(context.Background(), mutations, by)
 }
 
 // overtaken runs a transaction whose commit is admitted before meanwhile, and reaches its ranges after.

@@ -68,17 +68,18 @@ type commit struct {
 	patient bool
 	// step is the prelude's, until it has run.
 	step func() error
-	// holder is the prelude's, and admitted the version of the catalog in which the tables were last checked.
-	holder, admitted uint64
+	by   backend.Author
+	// admitted is the version of the catalog in which the tables were last checked.
+	admitted uint64
 }
 
 // Save applies all the mutations or none, as backend.Writer describes.
-func (co *Coordinator) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
-	return co.SaveAfter(ctx, mutations, backend.Prelude{})
+func (co *Coordinator) Save(ctx context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
+	return co.SaveAfter(ctx, mutations, backend.Prelude{}, by)
 }
 
 // SaveAfter is Save after a prelude, as backend.Writer describes. There must be a mutation.
-func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude) (topology.Stamp, error) {
+func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude, by backend.Author) (topology.Stamp, error) {
 	if len(mutations) == 0 {
 		return 0, nil
 	}
@@ -93,7 +94,7 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	}
 	request := backend.TimesheetOf(ctx)
 	ctx = deadline.WithArrival(ctx, co.scheduler, c.patient)
-	c.floor, c.step, c.holder = after.Stamp, after.Step, after.Holder
+	c.floor, c.step, c.by = after.Stamp, after.Step, by
 	if err := c.begin(ctx, request); err != nil {
 		return 0, err
 	}
@@ -111,7 +112,7 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 // begin is checkTables, but takes the request's own snapshot if that will do. request may be nil.
 func (c *commit) begin(ctx context.Context, request *backend.Timesheet) error {
 	if request != nil {
-		if taken := request.Snapshot.Swap(nil); taken != nil && request.Age() < snapshotServesFor && c.admit(ctx, taken) == nil {
+		if taken := request.Snapshot.Swap(nil); taken != nil && request.Age() < snapshotServesFor && c.admit(taken) == nil {
 			return nil
 		}
 	}
@@ -124,12 +125,12 @@ func (c *commit) checkTables(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.admit(ctx, &snapshot)
+	return c.admit(&snapshot)
 }
 
-func (c *commit) admit(ctx context.Context, snapshot *backend.Snapshot) error {
+func (c *commit) admit(snapshot *backend.Snapshot) error {
 	c.floor, c.admitted = max(c.floor, snapshot.Stamp), snapshot.Catalog.Version
-	return backend.AdmitWrite(ctx, snapshot.Catalog, c.holder, c.tables...)
+	return backend.AdmitWrite(c.by, snapshot.Catalog, c.tables...)
 }
 
 // getPast returns when it is worth sending commands again that met intents or a barrier.
@@ -145,7 +146,7 @@ func (c *commit) getPast(ctx context.Context, work *Changes) error {
 
 // Commit is Save, followed by the wait until the change is visible.
 func (co *Coordinator) Commit(ctx context.Context, mutations []backend.Mutation) error {
-	stamp, err := co.Save(ctx, mutations)
+	stamp, err := co.Save(ctx, mutations, backend.Author{})
 	if err != nil || len(mutations) == 0 {
 		return err
 	}

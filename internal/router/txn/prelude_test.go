@@ -40,7 +40,7 @@ func TestOneAttemptLearnsTheConflictsOfAllItsWaves(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if _, err := router.Save(t.Context(), rows); conflictsOf(err) != 500 {
+	if _, err := router.Save(t.Context(), rows, backend.Author{}); conflictsOf(err) != 500 {
 		t.Errorf("got %d conflicts of 500: %v", conflictsOf(err), err)
 	}
 }
@@ -48,7 +48,7 @@ func TestOneAttemptLearnsTheConflictsOfAllItsWaves(t *testing.T) {
 func TestACommitFollowsItsPrelude(t *testing.T) {
 	router, ctx := nodetest.Start(t, 1).Node(0).Router(), t.Context()
 	failure, steps := errors.New("the step failed"), 0
-	if _, err := router.SaveAfter(ctx, inserts("a", 2), backend.Prelude{Step: func() error { return failure }}); !errors.Is(err, failure) {
+	if _, err := router.SaveAfter(ctx, inserts("a", 2), backend.Prelude{Step: func() error { return failure }}, backend.Author{}); !errors.Is(err, failure) {
 		t.Fatalf("a step that fails gave %v", err)
 	}
 
@@ -60,10 +60,10 @@ func TestACommitFollowsItsPrelude(t *testing.T) {
 		}
 		return err
 	}}
-	if stamp, err := router.SaveAfter(ctx, inserts("a", 2), note); err != nil || stamp <= during.Stamp || steps != 1 {
+	if stamp, err := router.SaveAfter(ctx, inserts("a", 2), note, backend.Author{}); err != nil || stamp <= during.Stamp || steps != 1 {
 		t.Fatalf("after %d steps up to %d, the commit got %d and %v", steps, during.Stamp, stamp, err)
 	}
-	if _, err := router.SaveAfter(ctx, inserts("a", 2), note); conflictsOf(err) != 2 || steps != 1 {
+	if _, err := router.SaveAfter(ctx, inserts("a", 2), note, backend.Author{}); conflictsOf(err) != 2 || steps != 1 {
 		t.Errorf("rows that conflict gave %v, and there were %d steps", err, steps)
 	}
 
@@ -72,7 +72,7 @@ func TestACommitFollowsItsPrelude(t *testing.T) {
 		t.Fatal(err)
 	}
 	ahead := now.Stamp + clock.Ticks(catalog.DefaultSettings().Lead*4)
-	if stamp, err := router.SaveAfter(ctx, inserts("c", 1), backend.Prelude{Stamp: ahead}); err != nil || stamp <= ahead {
+	if stamp, err := router.SaveAfter(ctx, inserts("c", 1), backend.Prelude{Stamp: ahead}, backend.Author{}); err != nil || stamp <= ahead {
 		t.Errorf("a commit that was to follow %d got %d and %v", ahead, stamp, err)
 	}
 }

@@ -20,13 +20,13 @@ type WorkFunc func(newest StoredRows, moved bool) ([]backend.Mutation, error)
 
 // SaveRows commits what work makes of the newest rows. At first none are known, and each
 // conflict adds those that were not as work assumed.
-func (e *Committer) SaveRows(ctx context.Context, work WorkFunc) error {
-	return e.saveRowsAfter(ctx, backend.Prelude{}, work)
+func (e *Committer) SaveRows(ctx context.Context, by backend.Author, work WorkFunc) error {
+	return e.saveRowsAfter(ctx, by, backend.Prelude{}, work)
 }
 
 // saveRowsAfter is SaveRows after a prelude, whose step runs at most once for all the attempts.
-func (e *Committer) saveRowsAfter(ctx context.Context, after backend.Prelude, work WorkFunc) error {
-	stamp, saved, err := e.attemptRows(ctx, after, work)
+func (e *Committer) saveRowsAfter(ctx context.Context, by backend.Author, after backend.Prelude, work WorkFunc) error {
+	stamp, saved, err := e.attemptRows(ctx, by, after, work)
 	if stamp == 0 || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
 		return BlameContention(ctx, err)
 	}
@@ -57,7 +57,7 @@ func BlameContention(ctx context.Context, err error) error {
 }
 
 // attemptRows is SaveRows without the wait. It returns the highest stamp that it met.
-func (e *Committer) attemptRows(ctx context.Context, after backend.Prelude, work WorkFunc) (highest topology.Stamp, saved bool, _ error) {
+func (e *Committer) attemptRows(ctx context.Context, by backend.Author, after backend.Prelude, work WorkFunc) (highest topology.Stamp, saved bool, _ error) {
 	newest, stamps := StoredRows{}, map[RowID]topology.Stamp{}
 	mutations, err := work(newest, false)
 	if err != nil || len(mutations) == 0 {
@@ -80,7 +80,7 @@ func (e *Committer) attemptRows(ctx context.Context, after backend.Prelude, work
 			// The work gave way to a write, and nothing else keeps it from becoming visible before that.
 			after.Stamp = highest
 		}
-		stamp, err := e.saveAfter(ctx, mutations, after)
+		stamp, err := e.saveAfter(ctx, mutations, after, by)
 		conflict, ok := errors.AsType[*backend.ConflictError](err)
 		if !ok {
 			return max(highest, stamp), err == nil, err
@@ -102,12 +102,12 @@ func (e *Committer) attemptRows(ctx context.Context, after backend.Prelude, work
 	return highest, false, sqlstate.LostConflict()
 }
 
-func (e *Committer) saveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude) (topology.Stamp, error) {
-	if after.Stamp == 0 && after.Step == nil && after.Holder == 0 {
-		return e.Writer.Save(ctx, mutations)
+func (e *Committer) saveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude, by backend.Author) (topology.Stamp, error) {
+	if after.Stamp == 0 && after.Step == nil {
+		return e.Writer.Save(ctx, mutations, by)
 	}
 	cpu.From(ctx).Pause()
-	return e.Writer.SaveAfter(ctx, mutations, after)
+	return e.Writer.SaveAfter(ctx, mutations, after, by)
 }
 
 // expectVersions says which version each mutation replaces. A snapshot's stamp names one by

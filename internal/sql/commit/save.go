@@ -34,6 +34,7 @@ type saver struct {
 	*Work
 	*Committer
 	session Session
+	by      backend.Author
 	// draft is the definitions.
 	draft catalog.Draft
 	// defined says that there are any to store.
@@ -47,12 +48,19 @@ type saver struct {
 }
 
 // Save stores a transaction's work, and uses it up. It also reports whether that had any rows or definitions.
-func (e *Committer) Save(ctx context.Context, w *Work, s Session) (_ []backend.Rejection, savedMore bool, _ error) {
-	v := &saver{Work: w, Committer: e, session: s}
+func (e *Committer) Save(ctx context.Context, w *Work, s Session, by backend.Author) (_ []backend.Rejection, savedMore bool, _ error) {
+	v := &saver{Work: w, Committer: e, session: s, by: by}
 	if err := v.save(ctx); err != nil {
 		return nil, false, v.fail(ctx, err)
 	}
 	return v.rejections, v.defined || len(v.Writes.Log) > 0, nil
+}
+
+// author holds the locks of the pending commit, which may have begun or ended since Save did.
+func (v *saver) author() backend.Author {
+	by := v.by
+	by.Holder = v.Pending.Holder()
+	return by
 }
 
 func (v *saver) save(ctx context.Context) error {
@@ -226,11 +234,10 @@ func (v *saver) saveOwnRows(ctx context.Context, step func() error) error {
 		}
 		return mutations, err
 	}
-	plain := backend.Prelude{Holder: v.Pending.Holder()}
 	if step == nil {
-		return v.saveRowsAfter(ctx, plain, work)
+		return v.SaveRows(ctx, v.author(), work)
 	}
-	err := v.saveRowsAfter(ctx, backend.Prelude{Holder: plain.Holder, Step: func() error {
+	err := v.saveRowsAfter(ctx, v.author(), backend.Prelude{Step: func() error {
 		if err := step(); err != nil {
 			return err
 		}
@@ -240,7 +247,7 @@ func (v *saver) saveOwnRows(ctx context.Context, step func() error) error {
 		return nil
 	}}, work)
 	if errors.Is(err, errSpared) {
-		return v.saveRowsAfter(ctx, plain, work)
+		return v.SaveRows(ctx, v.author(), work)
 	}
 	return err
 }
@@ -262,7 +269,7 @@ func (v *saver) rejectedRows() map[RowID]bool {
 // saveRowsFirst lets whoever sees a reading find the rows that came with it.
 func (v *saver) saveRowsFirst(ctx context.Context) error {
 	// Each step checks its own tables, but must not start if a later one is bound to fail.
-	if err := backend.AdmitWrite(ctx, v.session.NewestCatalog(), 0, v.Writes.Tables...); err != nil {
+	if err := backend.AdmitWrite(v.author(), v.session.NewestCatalog(), v.Writes.Tables...); err != nil {
 		return err
 	}
 	if err := v.note("rows", v.saveOwnRows(ctx, nil)); err != nil {
@@ -306,7 +313,7 @@ func (v *saver) saveReadings(ctx context.Context) (err error) {
 	if len(v.Writes.Readings) == 0 {
 		return nil
 	}
-	v.rejections, err = v.Writer.WriteReadings(backend.Holding(ctx, v.Pending.Holder()), v.Writes.Readings, backend.WriteOptions{Since: v.Writes.since, Commits: true})
+	v.rejections, err = v.Writer.WriteReadings(ctx, v.Writes.Readings, backend.WriteOptions{By: v.author(), Since: v.Writes.since, Commits: true})
 	switch refused := backend.CountRefused(v.rejections); {
 	case v.Pending != nil && !v.visible(backend.TablesOf(nil, v.Writes.Readings)):
 		return unseen(ctx, err)

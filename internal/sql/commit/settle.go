@@ -31,7 +31,7 @@ func verdict(key uint64, value int64) backend.Mutation { return ownRow("commit",
 // neither ever is. Any goroutine may call it.
 func (e *Committer) Settle(ctx context.Context, key uint64) error {
 	fence, committed := verdict(key, verdictAbandoned), false
-	err := e.SaveRows(ctx, func(found StoredRows, _ bool) ([]backend.Mutation, error) {
+	err := e.SaveRows(ctx, backend.Author{}, func(found StoredRows, _ bool) ([]backend.Mutation, error) {
 		if row := found[MutationID(&fence)]; row != nil {
 			committed = row[0].Int() == verdictCommitted
 			return nil, nil

@@ -67,7 +67,7 @@ func (f fleetShape) load(t testing.TB, c *sqltest.Cluster) {
 		if _, err := c.WriteReadings(t.Context(), readings, backend.WriteOptions{}); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := c.Save(t.Context(), rows); err != nil {
+		if _, err := c.Save(t.Context(), rows, backend.Author{}); err != nil {
 			t.Fatal(err)
 		}
 		readings, rows = readings[:0], nil

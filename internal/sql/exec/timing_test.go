@@ -71,7 +71,7 @@ func loadValues(t testing.TB, c backend.Writer, schema backend.Schema, devices i
 			}
 			readings = readings[:0]
 		}
-		if _, err := c.Save(t.Context(), rows); err != nil {
+		if _, err := c.Save(t.Context(), rows, backend.Author{}); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -44,6 +44,7 @@ type Statement interface {
 type Config struct {
 	Statement Statement
 	Writer    backend.Writer
+	By        backend.Author
 	Spools    spool.Disk
 	// AwaitTurn may be nil.
 	AwaitTurn backend.AwaitTurn
@@ -270,7 +271,7 @@ func (l *Loader) Finish(failure error, noun string) error {
 		failure = cmp.Or(failure, l.stream.Finish(l.ctx))
 	case len(l.batch) > 0:
 		var result batchResult
-		result.rejections, result.err = l.Writer.WriteReadings(l.ctx, l.batch, backend.WriteOptions{Since: l.Snapshot.Stamp, Turn: l.turn})
+		result.rejections, result.err = l.Writer.WriteReadings(l.ctx, l.batch, backend.WriteOptions{By: l.By, Since: l.Snapshot.Stamp, Turn: l.turn})
 		failure = l.count(len(l.batch), result)
 	}
 	l.turn.Leave()

@@ -202,7 +202,7 @@ func (m *mover) awaitMoved() error {
 
 func (m *mover) move(ctx context.Context, batch []backend.Reading) error {
 	writer, since := m.loader.Writer, m.loader.Snapshot.Stamp
-	stream := writer.BackfillReadings(backend.WriteOptions{Since: since, FromRejected: true})
+	stream := writer.BackfillReadings(backend.WriteOptions{By: m.loader.By, Since: since, FromRejected: true})
 	rejections, err := stream.Write(ctx, slices.Clone(batch))
 	if err == nil {
 		err = stream.Finish(ctx)
@@ -217,5 +217,5 @@ func (m *mover) move(ctx context.Context, batch []backend.Reading) error {
 		batch[r.Line].Table = 0
 	}
 	m.moved, m.left = m.moved+len(batch)-len(rejections), m.left+len(rejections)
-	return writer.RemoveRejected(ctx, since, slices.DeleteFunc(batch, func(r backend.Reading) bool { return r.Table == 0 }))
+	return writer.RemoveRejected(ctx, since, slices.DeleteFunc(batch, func(r backend.Reading) bool { return r.Table == 0 }), m.loader.By)
 }

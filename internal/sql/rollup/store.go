@@ -79,5 +79,5 @@ func (s *step) erase(sensors [][]types.Value) error {
 	for i, sensor := range sensors {
 		doomed[i] = backend.Erasure{Device: deviceOf(sensor), Sensor: sensor[catalog.SensorColumn].Text(), Windows: rest}
 	}
-	return s.Writer.DeleteReadings(s.ctx, snapshot, s.rollup.Frozen.ID, doomed)
+	return s.Writer.DeleteReadings(s.ctx, snapshot, s.rollup.Frozen.ID, doomed, backend.Author{})
 }

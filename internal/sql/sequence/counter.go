@@ -97,7 +97,7 @@ func (c *counter) change(ctx context.Context, w backend.Writer, sets bool, to fu
 		} else if state.SetBacks > 0 {
 			m.New = append(m.New, types.NewInt(state.SetBacks))
 		}
-		_, err := w.Save(ctx, []backend.Mutation{m})
+		_, err := w.Save(ctx, []backend.Mutation{m}, backend.Author{})
 		conflict, lost := errors.AsType[*backend.ConflictError](err)
 		switch {
 		case err == nil:

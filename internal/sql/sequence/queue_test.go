@@ -19,7 +19,7 @@ type waitNoter struct {
 	waited time.Duration
 }
 
-func (w *waitNoter) Save(ctx context.Context, _ []backend.Mutation) (topology.Stamp, error) {
+func (w *waitNoter) Save(ctx context.Context, _ []backend.Mutation, by backend.Author) (topology.Stamp, error) {
 	w.waited = time.Duration(backend.TimesheetOf(ctx).Waited.Load())
 	return 1, nil
 }
@@ -44,7 +44,7 @@ func TestWaitingForAnothersChangeOfASequenceCountsTowardTheDeadline(t *testing.T
 // stalled is a cluster that saves nothing until its request ends.
 type stalled struct{ backend.Writer }
 
-func (stalled) Save(ctx context.Context, _ []backend.Mutation) (topology.Stamp, error) {
+func (stalled) Save(ctx context.Context, _ []backend.Mutation, by backend.Author) (topology.Stamp, error) {
 	time.Sleep(backend.TimesheetOf(ctx).Left())
 	return 0, backend.OutOfTime()
 }
@@ -78,7 +78,7 @@ type scripted struct {
 	saves    int
 }
 
-func (s *scripted) Save(ctx context.Context, _ []backend.Mutation) (topology.Stamp, error) {
+func (s *scripted) Save(ctx context.Context, _ []backend.Mutation, by backend.Author) (topology.Stamp, error) {
 	if s.saves++; s.saves <= len(s.outcomes) {
 		return 0, s.outcomes[s.saves-1](ctx)
 	}

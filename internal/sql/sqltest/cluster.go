@@ -174,17 +174,13 @@ func (c *Cluster) beforeWrite() error {
 }
 
 // Save implements backend.Writer.
-func (c *Cluster) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
-	return c.save(ctx, mutations, 0)
-}
-
-func (c *Cluster) save(ctx context.Context, mutations []backend.Mutation, holder uint64) (topology.Stamp, error) {
+func (c *Cluster) Save(_ context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
 	if err := c.beforeWrite(); err != nil {
 		return 0, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := backend.AdmitWrite(ctx, c.Catalog(), holder, backend.TablesChangedBy(mutations)...); err != nil {
+	if err := backend.AdmitWrite(by, c.Catalog(), backend.TablesChangedBy(mutations)...); err != nil {
 		return 0, err
 	}
 	err := c.store.Commit(mutations)
@@ -192,13 +188,13 @@ func (c *Cluster) save(ctx context.Context, mutations []backend.Mutation, holder
 }
 
 // SaveAfter implements backend.Writer. Nothing holds the rows during the step.
-func (c *Cluster) SaveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude) (topology.Stamp, error) {
+func (c *Cluster) SaveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude, by backend.Author) (topology.Stamp, error) {
 	if after.Step == nil {
-		return c.save(ctx, mutations, after.Holder)
+		return c.Save(ctx, mutations, by)
 	}
 	// A mutation that expects a row which never exists makes a commit that only checks.
 	doomed := backend.Mutation{Table: catalog.SequenceTable, Device: keys.Global, Old: []types.Value{types.Null()}}
-	_, err := c.save(ctx, append(slices.Clip(mutations), doomed), after.Holder)
+	_, err := c.Save(ctx, append(slices.Clip(mutations), doomed), by)
 	found, checked := errors.AsType[*backend.ConflictError](err)
 	if !checked {
 		return 0, err
@@ -209,7 +205,7 @@ func (c *Cluster) SaveAfter(ctx context.Context, mutations []backend.Mutation, a
 	if err := after.Step(); err != nil {
 		return 0, err
 	}
-	return c.save(ctx, mutations, after.Holder)
+	return c.Save(ctx, mutations, by)
 }
 
 // Barrier implements backend.Writer. A Save is admitted and applied under one lock.
@@ -224,13 +220,13 @@ func (*Cluster) AwaitVisible(context.Context, topology.Stamp) error { return nil
 
 // WriteReadings implements backend.Writer. It rejects as late every reading that is
 // not newer than its sensor's newest, and does not keep those.
-func (c *Cluster) WriteReadings(ctx context.Context, readings []backend.Reading, _ backend.WriteOptions) (rejections []backend.Rejection, _ error) {
+func (c *Cluster) WriteReadings(_ context.Context, readings []backend.Reading, options backend.WriteOptions) (rejections []backend.Rejection, _ error) {
 	if err := c.beforeWrite(); err != nil {
 		return nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := backend.AdmitReadings(ctx, c.Catalog(), backend.TablesOf(nil, readings)...); err != nil {
+	if err := backend.AdmitWrite(options.By, c.Catalog(), backend.TablesOf(nil, readings)...); err != nil {
 		return nil, err
 	}
 	for _, skipped := range c.store.Append(readings) {
@@ -240,20 +236,27 @@ func (c *Cluster) WriteReadings(ctx context.Context, readings []backend.Reading,
 }
 
 // StreamReadings implements backend.Writer.
-func (c *Cluster) StreamReadings(backend.WriteOptions) backend.ReadingStream { return stream{c} }
+func (c *Cluster) StreamReadings(options backend.WriteOptions) backend.ReadingStream {
+	return stream{c, options}
+}
 
 // DeleteReadings implements backend.Corrector, and refuses.
-func (*Cluster) DeleteReadings(context.Context, backend.Snapshot, catalog.TableID, []backend.Erasure) error {
+func (*Cluster) DeleteReadings(context.Context, backend.Snapshot, catalog.TableID, []backend.Erasure, backend.Author) error {
 	return sqlstate.NotSupported("deleting readings in a cluster for tests")
 }
 
 // BackfillReadings implements backend.Corrector, but rejects late readings as any write does.
-func (c *Cluster) BackfillReadings(backend.WriteOptions) backend.ReadingStream { return stream{c} }
+func (c *Cluster) BackfillReadings(options backend.WriteOptions) backend.ReadingStream {
+	return stream{c, options}
+}
 
-type stream struct{ cluster *Cluster }
+type stream struct {
+	cluster *Cluster
+	options backend.WriteOptions
+}
 
 func (s stream) Write(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
-	return s.cluster.WriteReadings(ctx, readings, backend.WriteOptions{})
+	return s.cluster.WriteReadings(ctx, readings, s.options)
 }
 
 func (s stream) WriteTogether(ctx context.Context, batches iter.Seq2[[]backend.Reading, error]) ([]backend.Rejection, error) {

@@ -19,18 +19,18 @@ func (*Cluster) LastCorrections(context.Context, topology.Stamp) (map[catalog.Ta
 }
 
 // RemoveRejected implements backend.Corrector.
-func (c *Cluster) RemoveRejected(ctx context.Context, _ topology.Stamp, readings []backend.Reading) error {
+func (c *Cluster) RemoveRejected(ctx context.Context, _ topology.Stamp, readings []backend.Reading, by backend.Author) error {
 	removals := make([]backend.Mutation, len(readings))
 	for i, r := range readings {
 		removals[i] = backend.Mutation{Table: r.Table, Device: r.Device, RowKey: string(command.AppendRejectedKey(nil, r.Sensor, r.Time, r.Datum()))}
 	}
 	// The first try learns the rows.
-	_, err := c.Save(ctx, removals)
+	_, err := c.Save(ctx, removals, by)
 	if found, ok := errors.AsType[*backend.ConflictError](err); ok {
 		for _, conflict := range found.Conflicts {
 			removals[conflict.Mutation].Old = conflict.Newest
 		}
-		_, err = c.Save(ctx, removals)
+		_, err = c.Save(ctx, removals, by)
 	}
 	return err
 }

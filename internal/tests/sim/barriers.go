@@ -85,7 +85,7 @@ func (c *simulation) transactAsHolder(s *server, devices []int, step func(contex
 		if err := step(ctx, r); err != nil {
 			return err
 		}
-		stamp, err := r.SaveAfter(ctx, mutations, backend.Prelude{Holder: lockHolder})
+		stamp, err := r.Save(ctx, mutations, backend.Author{Holder: lockHolder})
 		if err == nil && r.AwaitVisible(ctx, stamp) != nil {
 			return errLost
 		}

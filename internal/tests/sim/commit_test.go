@@ -38,7 +38,7 @@ func TestAFrozenCoordinatorDoesNotDenyItsCommit(t *testing.T) {
 		freezeCoordinator(t, command.Committed, func(s *scene, through *server) error {
 			return s.call(through, func(ctx context.Context, r *router.Router) error {
 				row := backend.Mutation{Table: listTable + 100, Device: deviceKey(1), RowKey: "lone", New: listRow([]int{0})}
-				_, err := r.SaveAfter(ctx, []backend.Mutation{row}, backend.Prelude{Step: func() error { return nil }})
+				_, err := r.SaveAfter(ctx, []backend.Mutation{row}, backend.Prelude{Step: func() error { return nil }}, backend.Author{})
 				return err
 			})
 		})

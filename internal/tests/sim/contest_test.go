@@ -27,7 +27,7 @@ func holdRows(ctx context.Context, r *router.Router, on *server, length time.Dur
 	}
 	_, err := r.SaveAfter(ctx, rows, backend.Prelude{Step: func() error {
 		return errors.Join(sched.Sleep(ctx, on.scheduler(), length), errRolledBack)
-	}})
+	}}, backend.Author{})
 	return err
 }
 
@@ -66,7 +66,7 @@ func TestAWriteThatKeepsFindingItsRowChangedIsAnsweredInTime(t *testing.T) {
 			stale := []backend.Mutation{{Table: listTable, Device: deviceKey(1), Old: listRow([]int{1}), New: listRow([]int{1, 2})}}
 			for lost := true; lost && s.now-began < 6*time.Second; _, lost = errors.AsType[*backend.ConflictError](err) {
 				_ = sched.Sleep(ctx, server.scheduler(), 50*time.Millisecond)
-				_, err = r.Save(ctx, stale)
+				_, err = r.Save(ctx, stale, backend.Author{})
 			}
 			return err
 		})
@@ -110,7 +110,7 @@ func TestAWriteStartsNoAttemptThatCouldOnlyBeRefusedLate(t *testing.T) {
 				_, err := r.SaveAfter(ctx, rows, backend.Prelude{Step: func() error {
 					s.after(0, func() { heal = s.isolate(s.node(1)) })
 					return nil
-				}})
+				}}, backend.Author{})
 				return err
 			})
 			took := s.now - began
@@ -230,9 +230,9 @@ func TestContendingTransfersAllCommitInTime(t *testing.T) {
 func (s *scene) loseOnce(through *server, device int) (conflict *backend.ConflictError) {
 	stale := []backend.Mutation{{Table: listTable + 100, Device: deviceKey(device), RowKey: "counter", Old: listRow([]int{7}), New: listRow([]int{8})}}
 	err := s.call(through, func(ctx context.Context, r *router.Router) error {
-		_, _ = r.Save(ctx, stale)
+		_, _ = r.Save(ctx, stale, backend.Author{})
 		_ = sched.Sleep(ctx, through.scheduler(), 250*time.Millisecond)
-		_, err := r.Save(ctx, stale)
+		_, err := r.Save(ctx, stale, backend.Author{})
 		return err
 	})
 	conflict, _ = errors.AsType[*backend.ConflictError](err)
@@ -263,7 +263,7 @@ func TestACommitRacesForItsRowBeforeItKeepsAPlace(t *testing.T) {
 		_ = s.call(senior, func(ctx context.Context, r *router.Router) error {
 			_ = backend.TimesheetOf(ctx).Contend()
 			_ = sched.Sleep(ctx, senior.scheduler(), time.Second)
-			_, err := r.Save(ctx, []backend.Mutation{{Table: listTable + 100, Device: deviceKey(1), RowKey: "counter", Old: listRow([]int{7})}})
+			_, err := r.Save(ctx, []backend.Mutation{{Table: listTable + 100, Device: deviceKey(1), RowKey: "counter", Old: listRow([]int{7})}}, backend.Author{})
 			return err
 		})
 		began := s.now
@@ -286,7 +286,7 @@ func TestAnOldRequestDoesNotPassOthersAtASequencesCounter(t *testing.T) {
 				_ = sched.Sleep(ctx, old.scheduler(), 3300*time.Millisecond)
 				began, fresh := s.now, slices.Clone(stale)
 				fresh[0].Old = nil
-				if _, err := r.Save(ctx, fresh); err != nil {
+				if _, err := r.Save(ctx, fresh, backend.Author{}); err != nil {
 					t.Error(err)
 				}
 				waited, done = s.now-began, true
@@ -296,9 +296,9 @@ func TestAnOldRequestDoesNotPassOthersAtASequencesCounter(t *testing.T) {
 		s.clients.sleep(3 * time.Second)
 		// This one takes a place, and lets it lapse.
 		_ = s.call(first, func(ctx context.Context, r *router.Router) error {
-			_, _ = r.Save(ctx, stale)
+			_, _ = r.Save(ctx, stale, backend.Author{})
 			_ = sched.Sleep(ctx, first.scheduler(), 200*time.Millisecond)
-			_, err := r.Save(ctx, stale)
+			_, err := r.Save(ctx, stale, backend.Author{})
 			return err
 		})
 		s.clients.sleep(3 * time.Second)
@@ -320,9 +320,9 @@ func TestCommitsOfManyRowsKeepPlacesAndYieldToThem(t *testing.T) {
 			senior, stale := s.node(2).server, inserts(size.senior)
 			stale[0].Old = listRow([]int{7})
 			_ = s.call(senior, func(ctx context.Context, r *router.Router) error {
-				_, _ = r.Save(ctx, stale)
+				_, _ = r.Save(ctx, stale, backend.Author{})
 				_ = sched.Sleep(ctx, senior.scheduler(), 250*time.Millisecond)
-				_, err := r.Save(ctx, stale)
+				_, err := r.Save(ctx, stale, backend.Author{})
 				return err
 			})
 			began := s.now
@@ -342,14 +342,14 @@ func TestACommitKeepsItsPlaceAcrossAnotherOfItsRequest(t *testing.T) {
 				row := backend.Mutation{Table: listTable + 100, Device: deviceKey(1), RowKey: fmt.Sprint(round), Old: listRow([]int{7}), New: listRow([]int{1})}
 				for range 2 {
 					_ = sched.Sleep(ctx, d.coordinator.server.scheduler(), 150*time.Millisecond)
-					_, _ = r.Save(ctx, []backend.Mutation{row})
+					_, _ = r.Save(ctx, []backend.Mutation{row}, backend.Author{})
 				}
-				if _, err := r.Save(ctx, []backend.Mutation{{Table: listTable + 101, Device: deviceKey(5), RowKey: row.RowKey, New: row.New}}); err != nil {
+				if _, err := r.Save(ctx, []backend.Mutation{{Table: listTable + 101, Device: deviceKey(5), RowKey: row.RowKey, New: row.New}}, backend.Author{}); err != nil {
 					return err
 				}
 				began := d.now
 				row.Old = nil
-				_, err := r.Save(ctx, []backend.Mutation{row})
+				_, err := r.Save(ctx, []backend.Mutation{row}, backend.Author{})
 				if took := d.now - began; took > 200*time.Millisecond {
 					t.Errorf("the commit waited %v behind its own place", took)
 				}
@@ -415,14 +415,14 @@ func TestALargeCommitKeepsItsRankAfterAConflict(t *testing.T) {
 		}
 		server := s.node(2).server
 		_ = s.call(server, func(ctx context.Context, r *router.Router) error {
-			if _, err := r.Save(ctx, rows); !errors.As(err, new(*backend.ConflictError)) {
+			if _, err := r.Save(ctx, rows, backend.Author{}); !errors.As(err, new(*backend.ConflictError)) {
 				t.Errorf("the stale commit gave %v", err)
 			}
 			s.after(200*time.Millisecond, func() { s.startRival(1, 1) })
 			_ = sched.Sleep(ctx, server.scheduler(), 400*time.Millisecond)
 			began := s.now
 			rows[0].Old = nil
-			_, err := r.SaveAfter(ctx, rows, backend.Prelude{Step: func() error { return errRolledBack }})
+			_, err := r.SaveAfter(ctx, rows, backend.Prelude{Step: func() error { return errRolledBack }}, backend.Author{})
 			if !errors.Is(err, errRolledBack) || s.now-began > 200*time.Millisecond {
 				t.Errorf("it took %v to get its rows from a junior: %v", s.now-began, err)
 			}
@@ -444,7 +444,7 @@ func TestAWriteThatRivalsHavePutOffHasTimeForItsSteps(t *testing.T) {
 					_ = d.call(d.bystander.server, func(ctx context.Context, r *router.Router) error {
 						_, err := r.SaveAfter(ctx, []backend.Mutation{row}, backend.Prelude{Step: func() error {
 							return errors.Join(sched.Sleep(ctx, d.bystander.server.scheduler(), time.Duration(rivals)*500*time.Millisecond), errRolledBack)
-						}})
+						}}, backend.Author{})
 						return err
 					})
 				})

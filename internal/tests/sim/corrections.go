@@ -322,7 +322,7 @@ func (c *corrector) attempt(ctx context.Context, r *router.Router, kind string, 
 		var snapshot backend.Snapshot
 		snapshot, err = r.Snapshot(ctx)
 		if err == nil {
-			err = r.DeleteReadings(ctx, snapshot, correctedTable, doomed)
+			err = r.DeleteReadings(ctx, snapshot, correctedTable, doomed, backend.Author{})
 		}
 	case "backfills":
 		stream := r.BackfillReadings(backend.WriteOptions{})

@@ -111,7 +111,7 @@ func (s *scene) saveMany(through *server, device int) error {
 		rows = append(rows, backend.Mutation{Table: listTable + 100, Device: deviceKey(device), RowKey: fmt.Sprint(i), New: listRow([]int{0})})
 	}
 	return s.call(through, func(ctx context.Context, r *router.Router) error {
-		_, err := r.Save(ctx, rows)
+		_, err := r.Save(ctx, rows, backend.Author{})
 		return err
 	})
 }
@@ -171,7 +171,7 @@ func TestACommitThatReplacesLargeRowsWaitsForASlowLeader(t *testing.T) {
 		s.after(4*time.Second, end)
 		rows := []backend.Mutation{{Table: listTable + 100, Device: deviceKey(1), New: listRow([]int{0}), StoredExcess: 100 << 20}}
 		err := s.call(s.node(s.keepers.Keepers[0]).server, func(ctx context.Context, r *router.Router) error {
-			_, err := r.Save(ctx, rows)
+			_, err := r.Save(ctx, rows, backend.Author{})
 			return err
 		})
 		if end(); err != nil {
