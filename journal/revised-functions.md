@@ -29,3 +29,15 @@ A backup from before version 7 cannot have it, since 0.5.0 must read that, so th
 
 The old functions stay, as parameters of the same code. A literal origin with a time zone is pinned in the plan cache, since whether it has an offset chooses the overload.
 A query that reads an old roll-up and also calls `lower` itself has both meanings, each in its own place.
+
+These times are for 300,000 short strings in one process on a shared machine, with the old and the new functions in turn, three times each.
+
+| Test | Old, ms | New, ms |
+| --- | --- | --- |
+| `ILIKE`, ASCII | 232 to 254 | 137 to 155 |
+| `ILIKE`, beyond ASCII | 238 to 241 | 175 to 179 |
+| `~ '\w+\s\d'`, ASCII | 192 to 201 | 197 to 203 |
+| The same beyond ASCII | 160 to 171 | 180 to 210 |
+| `~ '\yseal\y'`, beyond ASCII | 151 to 166 | 394 to 404 |
+
+Ignoring case, each spelled-out class takes 4 to 20 ms to compile, since Go folds it a character at a time. So those have the lower limit of 64.

@@ -79,7 +79,7 @@ func widenClasses(pattern string, ignoresCase bool) (_ string, edges bool, err e
 			spelled++
 		}
 		switch {
-		case spelled > maxLetterClasses:
+		case spelled > maxLetterClasses || ignoresCase && spelled > maxWideRanges:
 			err = errComplexPattern()
 			return token
 		case negated:
