@@ -3,12 +3,14 @@
 package shm
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,7 +35,11 @@ func Open(root, folder string) (*Segment, error) {
 		return nil, err
 	}
 	removeOrphans(dir)
-	file, err := os.OpenFile(filepath.Join(dir, url.PathEscape(folder)), os.O_RDWR|os.O_CREATE, 0o600)
+	path, err := segmentPath(dir, folder)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -42,6 +48,21 @@ func Open(root, folder string) (*Segment, error) {
 		return nil, errors.Join(fmt.Errorf("%s: %w", file.Name(), err), file.Close())
 	}
 	return s, nil
+}
+
+// A folder whose escaped path is too long for a name has a hash of it for one. No escaped path has hashPrefix.
+// A link with linkSuffix leads from there to the folder.
+const hashPrefix, linkSuffix = "#", ".folder"
+
+func segmentPath(dir, folder string) (string, error) {
+	if name := url.PathEscape(folder); len(name) <= unix.NAME_MAX {
+		return filepath.Join(dir, name), nil
+	}
+	path := filepath.Join(dir, fmt.Sprintf("%s%x", hashPrefix, sha256.Sum256([]byte(folder))))
+	if err := os.Symlink(folder, path+linkSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
+		return "", err
+	}
+	return path, nil
 }
 
 func privateDir(root string) (string, error) {
@@ -61,6 +82,9 @@ func removeOrphans(dir string) {
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		folder, _ := url.PathUnescape(entry.Name())
+		if strings.HasPrefix(entry.Name(), hashPrefix) {
+			folder = filepath.Join(dir, strings.TrimSuffix(entry.Name(), linkSuffix)+linkSuffix)
+		}
 		if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
 			_ = os.Remove(filepath.Join(dir, entry.Name()))
 		}

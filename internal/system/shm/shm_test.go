@@ -2,11 +2,22 @@ package shm
 
 import (
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 )
 
 func TestASegmentLastsAsLongAsItsFolderAndHasOneUser(t *testing.T) {
-	root, folder := t.TempDir(), t.TempDir()
+	for name, folder := range map[string]string{"short": "data", "long once escaped": strings.Repeat("計", 30)} {
+		t.Run(name, func(t *testing.T) { testSegment(t, filepath.Join(t.TempDir(), folder)) })
+	}
+}
+
+func testSegment(t *testing.T, folder string) {
+	root := t.TempDir()
+	if err := os.Mkdir(folder, 0o700); err != nil {
+		t.Fatal(err)
+	}
 	use := func(folder string, work func(*Segment)) {
 		s, err := Open(root, folder)
 		if err != nil {
