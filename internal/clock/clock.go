@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/system/life"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
 )
@@ -56,9 +57,15 @@ type Env interface {
 	WakeAfter(delay time.Duration)
 	// Send passes a copy of message to the peer's Receive, or loses it.
 	Send(to topology.NodeID, message []byte)
-	// Save replaces the node's record, and calls Saved once it is durable. Only one
+	// Save replaces the node's record, and once that is durable its note, and then calls Saved. Only one
 	// save is under way at a time.
-	Save(record []byte)
+	Save(record, note []byte)
+}
+
+// Lives is the node's life.Lives.
+type Lives interface {
+	Current() life.ID
+	StoodStill(length time.Duration)
 }
 
 // Config is what a Clock starts from.
@@ -68,6 +75,9 @@ type Config struct {
 	Keepers Set
 	// Record is what was last saved. It is nil only if the node has never saved one.
 	Record []byte
+	// Note is what was saved with it, in a place that no rollback of the disk reaches. It is nil if that was lost.
+	Note  []byte
+	Lives Lives
 	// Seed must differ at every start. It tells this run's answers from older ones.
 	Seed uint64
 	// Cores is how many cores the node may use.
@@ -76,7 +86,8 @@ type Config struct {
 
 // Clock is one node's part of the cluster clock.
 type Clock struct {
-	env Env
+	env   Env
+	lives Lives
 	// reached and version mirror reader.reached. The version is stored first.
 	reached atomic.Uint64
 	version atomic.Uint64
@@ -85,32 +96,38 @@ type Clock struct {
 
 	mu sync.Mutex
 	// now is the time at which mu was last taken.
-	now      time.Duration
-	self     topology.NodeID
-	seed     uint64
-	set      Set
-	keeper   keeper
-	reader   reader
-	waiters  waiters
-	surveys  uint64
-	recovery survey
-	rejoin   survey
-	sealing  survey
-	onSealed func(Handoff, error)
-	wakeAt   time.Duration
+	now  time.Duration
+	life life.ID
+	// firstRound is the first that the reader sent in that life.
+	firstRound uint64
+	self       topology.NodeID
+	seed       uint64
+	set        Set
+	keeper     keeper
+	reader     reader
+	waiters    waiters
+	surveys    uint64
+	recovery   survey
+	rejoin     survey
+	sealing    survey
+	onSealed   func(Handoff, error)
+	wakeAt     time.Duration
 	// outbox is nil until a message is sent under this hold of mu.
 	outbox *outbox
 }
 
-// New returns a Clock. As a keeper it answers nothing until Vouch is called.
+// New returns a Clock. As a keeper it answers nothing until Judge is called.
 func New(config Config, env Env) (*Clock, error) {
-	c := &Clock{env: env, self: config.Self, seed: config.Seed, wakeAt: never}
+	c := &Clock{env: env, lives: config.Lives, now: env.Now(), self: config.Self, seed: config.Seed, wakeAt: never}
 	saved, err := decodeRecord(config.Record)
 	if err != nil {
 		return nil, err
 	}
 	c.lock()
 	defer c.unlock()
+	if saved.life = saved.lifeIn(config.Note); config.Record == nil {
+		saved.life = c.life
+	}
 	c.reader.sentAt, c.reader.estimatedAt = c.now-pace, c.now-pace
 	c.reader.quick = config.Cores >= quickCores
 	c.keeper.restart(saved, c.now)
@@ -121,8 +138,11 @@ func New(config Config, env Env) (*Clock, error) {
 
 func (c *Clock) lock() {
 	c.mu.Lock()
-	due := max(c.now, c.wakeAt)
-	c.now = c.env.Now()
+	last, due := c.now, max(c.now, c.wakeAt)
+	if c.now = c.env.Now(); c.now-last >= life.Standstill {
+		c.lives.StoodStill(c.now - last)
+	}
+	c.readLife()
 	if c.now > due {
 		c.silence.excuse(c.now-due, c.now)
 	}
@@ -224,7 +244,7 @@ func (c *Clock) adopt(set Set) {
 	c.set = set
 	c.keeper.begin(set, c.now)
 	c.reader.forgetKeepers()
-	c.recovery, c.rejoin.round = survey{}, 0
+	c.recovery, c.rejoin = survey{}, survey{}
 	c.endSealing(Handoff{}, errSuperseded)
 }
 

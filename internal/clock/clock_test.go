@@ -19,6 +19,8 @@ type schedule struct {
 	// forgetting is the one node whose disk is rolled back, and copied its old record.
 	forgetting *testNode
 	copied     []byte
+	// unseen says that its whole machine is rolled back, so that nothing shows it.
+	unseen bool
 }
 
 func (s *schedule) startRead(n *testNode) {
@@ -67,6 +69,10 @@ func (s *schedule) step() {
 		}
 	case dice < 3:
 		n.crash()
+	case dice >= 997:
+		n.kill()
+	case dice == 996:
+		n.life++
 	case dice < 4:
 		n.clock.Stop()
 		s.run(n.syncTime + time.Microsecond)
@@ -76,7 +82,9 @@ func (s *schedule) step() {
 	case dice < 7 && s.copied != nil:
 		s.forgetting.crash()
 		s.forgetting.record = s.copied
-		s.forgetting.diskEpoch++
+		if !s.unseen {
+			s.forgetting.diskEpoch++
+		}
 	case dice < 9:
 		s.replaceKeepers(n)
 	case dice < 30:
@@ -94,9 +102,9 @@ func (s *schedule) step() {
 }
 
 func TestReadsNeverGoBack(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range uint64(200) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
-			s := &schedule{world: newWorld(t, seed, 6, 1, 2, 3)}
+			s := &schedule{world: newWorld(t, seed, 6, 1, 2, 3), unseen: seed >= 100}
 			s.loss, s.maxDelay, s.forgetting = s.random.Float64()/4, s.upTo(20*time.Millisecond)+1, s.nodes[seed%3]
 			for _, n := range s.nodes {
 				n.speed, n.syncTime = 0.3+2.7*s.random.Float64(), s.upTo(40*time.Millisecond)
@@ -251,8 +259,7 @@ func TestForgetfulKeeperIsAbsentUntilItCanCatchUp(t *testing.T) {
 	b.record, b.diskEpoch = old, 2
 	b.start()
 	c.start()
-	// At first any restarted keeper waits for A, whatever it knows of its disk.
-	for _, pause := range []time.Duration{5 * time.Second, rejoinWait} {
+	for _, pause := range []time.Duration{5 * time.Second, time.Minute} {
 		w.run(pause)
 		if reading, _, err := w.read(3); err == nil {
 			t.Fatalf("read %d from keepers that never saw %d", reading.Stamp, newest)
@@ -295,7 +302,7 @@ func TestRestartedKeeperDoesNotBelieveItsOwnWallClock(t *testing.T) {
 			}
 		}
 		restart := func(n *testNode) {
-			n.crash()
+			n.kill()
 			n.start()
 		}
 		w.readSteadily(200 * time.Millisecond)
@@ -304,12 +311,12 @@ func TestRestartedKeeperDoesNotBelieveItsOwnWallClock(t *testing.T) {
 		if w.node(1).clock.Wall() != 0 {
 			t.Error("a node that has heard from nobody claims to know the time")
 		}
-		w.run(rejoinWait + 2*time.Second)
+		w.run(2 * time.Second)
 		expectTruth("with one other keeper, which knows the time")
 
 		restart(w.node(1))
 		restart(w.node(2))
-		w.run(rejoinWait + 2*time.Second)
+		w.run(2 * time.Second)
 		if reading, _, err := w.read(1); err == nil {
 			t.Errorf("read %+v from two keepers that disagree", reading)
 		}
@@ -322,9 +329,9 @@ func TestASlowKeeperDoesNotHoldBackARestartedNodesTime(t *testing.T) {
 	w := newWorld(t, 12, 3, 1, 2, 3)
 	w.readSteadily(200 * time.Millisecond)
 	w.node(2).cutOff, w.node(3).sendDelay = true, 150*time.Millisecond
-	w.node(1).crash()
+	w.node(1).kill()
 	w.node(1).start()
-	w.run(rejoinWait + 2*time.Second)
+	w.run(2 * time.Second)
 	w.mustRead(1)
 	if got := w.node(1).clock.Wall() - epochMicros - w.now.Microseconds(); got < -1000 || got > 1000 {
 		t.Errorf("cluster time is off by %d µs", got)

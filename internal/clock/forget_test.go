@@ -69,40 +69,12 @@ func TestAKeeperThatLosesItsRecordAgainLeapsFromItsNodesStamps(t *testing.T) {
 		w.node(2).crash()
 		keeper.loseRecord()
 		var err error
-		if keeper.clock, err = New(Config{Self: 1, Keepers: w.set, Record: keeper.record, Seed: w.random.Uint64()}, keeper); err != nil {
+		if keeper.clock, err = New(Config{Self: 1, Keepers: w.set, Record: keeper.record, Lives: keeper, Seed: w.random.Uint64()}, keeper); err != nil {
 			t.Fatal(err)
 		}
 		keeper.clock.Raise(written, 0)
-		keeper.clock.Vouch(keeper.diskEpoch)
+		keeper.clock.Judge(keeper.diskEpoch)
 		w.node(2).start()
 		w.mustNotGoBack(2, newest, 3*time.Second)
-	}
-}
-
-// Nothing on keeper 2's machine shows that it was rolled back.
-func TestARestartedKeeperWaitsForASilentOne(t *testing.T) {
-	for _, late := range []time.Duration{0, 3 * time.Second, rejoinWait - 2*time.Second} {
-		w := newWorld(t, 3, 3, 1, 2, 3)
-		a, b, c := w.node(1), w.node(2), w.node(3)
-		w.mustRead(1)
-		old := b.record
-		c.crash()
-		w.run(time.Minute)
-		newest := w.mustRead(1).Stamp
-		a.crash()
-		b.crash()
-		b.record = old
-		b.start()
-		c.start()
-		w.after(late, a.start)
-		w.mustNotGoBack(3, newest, late+3*time.Second)
-
-		for _, n := range w.nodes {
-			n.crash()
-		}
-		b.start()
-		c.start()
-		w.run(rejoinWait + 200*time.Millisecond)
-		w.mustRead(3)
 	}
 }

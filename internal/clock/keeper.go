@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"shoal/internal/system/life"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
@@ -29,10 +30,12 @@ type record struct {
 	// ceiling is at or above everything that the keeper has answered in this set.
 	ceiling value
 	sealed  bool
-	// diskEpoch is from the last call to Vouch, or 0 on a new node.
+	// diskEpoch is from the last call to Judge, or 0 on a new node.
 	diskEpoch uint64
 	// forgetful says that the ceiling and the seal may be out of date.
 	forgetful bool
+	// life is the last in which the node knew the record to be current. It is kept only in the note.
+	life life.ID
 }
 
 func (r record) encode() []byte {
@@ -45,7 +48,7 @@ func decodeRecord(encoded []byte) (record, error) {
 		return record{}, nil
 	}
 	in := wire.NewReader(encoded)
-	r := record{readSet(&in), value{topology.Stamp(in.Uint()), in.Uint()}, in.Bool(), in.Uint(), in.Bool()}
+	r := record{set: readSet(&in), ceiling: value{topology.Stamp(in.Uint()), in.Uint()}, sealed: in.Bool(), diskEpoch: in.Uint(), forgetful: in.Bool()}
 	if err := in.Err(); err != nil {
 		return r, fmt.Errorf("the clock keeper's record: %w", err)
 	}
@@ -61,9 +64,7 @@ type keeper struct {
 	// wanted becomes saving, and then durable.
 	wanted, saving, durable record
 	isSaving                bool
-	vouched, stopped        bool
-	// rejoining is set from a restart until the other keepers have been heard: see tendRejoining.
-	rejoining bool
+	judged, stopped         bool
 	// Until handoverUntil, the keepers are being replaced.
 	handoverUntil time.Duration
 	// The counter is base at baseAt. Before then the keeper is waiting for the rest
@@ -73,7 +74,7 @@ type keeper struct {
 }
 
 func (k *keeper) restart(saved record, now time.Duration) {
-	k.wanted, k.durable, k.rejoining = saved, saved, saved.set.Epoch != 0
+	k.wanted, k.durable = saved, saved
 	k.base, k.baseAt = saved.ceiling.stamp, now
 	if saved.set.size() > 1 {
 		k.baseAt += ceilingAhead
@@ -98,7 +99,7 @@ func (k *keeper) bound(now time.Duration) value {
 // running reports whether the node is a keeper that may go on counting.
 func (c *Clock) running() bool {
 	k := &c.keeper
-	return k.vouched && !k.stopped && !k.wanted.sealed && !k.wanted.forgetful && c.set.Contains(c.self)
+	return k.judged && !k.stopped && !k.wanted.sealed && !k.wanted.forgetful && c.set.Contains(c.self)
 }
 
 // push raises the keeper, and returns what it may answer. That is at least all that it has answered or been
@@ -137,7 +138,7 @@ func (c *Clock) pushOwn(to value) bool {
 
 func (c *Clock) answering() bool {
 	k := &c.keeper
-	return c.running() && !k.rejoining && k.durable.set.Epoch == c.set.Epoch && !k.durable.forgetful && c.now >= k.baseAt
+	return c.running() && k.durable.life == c.life && k.durable.set.Epoch == c.set.Epoch && !k.durable.forgetful && c.now >= k.baseAt
 }
 
 func (c *Clock) answerReader(from topology.NodeID, ask message) {
@@ -152,7 +153,7 @@ func (c *Clock) answerReader(from topology.NodeID, ask message) {
 			counter: min(c.keeper.counter(c.now), c.keeper.durable.ceiling.stamp), sinceTick: (c.now - c.keeper.baseAt) % Tick,
 			wall: c.env.Wall(), otherWall: c.wall.median(c.now),
 		})
-	} else if k := &c.keeper; c.now < k.handoverUntil && k.vouched && !k.stopped && !k.wanted.forgetful && !k.rejoining {
+	} else if k := &c.keeper; c.now < k.handoverUntil && k.judged && !k.stopped && !k.wanted.forgetful && !c.suspect() {
 		c.send(from, message{kind: keeperBusy, question: ask.question})
 	}
 }
@@ -172,9 +173,9 @@ func (c *Clock) tendKeeper() time.Duration {
 			deadline += time.Duration(k.wanted.ceiling.stamp-k.base)*Tick - renewWithin
 		}
 	}
-	if k.vouched && !k.isSaving && k.wanted != k.durable {
+	if k.judged && !k.isSaving && k.wanted != k.durable {
 		k.saving, k.isSaving = k.wanted, true
-		c.env.Save(k.saving.encode())
+		c.env.Save(k.saving.encode(), k.saving.note())
 	}
 	return deadline
 }
@@ -186,14 +187,14 @@ func (c *Clock) Saved() {
 	c.keeper.durable, c.keeper.isSaving = c.keeper.saving, false
 }
 
-// Vouch gives the verdict on the node's disk: a number, other than 0, that changes
+// Judge gives the verdict on the node's disk: a number, other than 0, that changes
 // whenever the disk is found to have forgotten something. A keeper whose record was
 // saved under another number first catches up from the other keepers.
-func (c *Clock) Vouch(diskEpoch uint64) {
+func (c *Clock) Judge(diskEpoch uint64) {
 	c.lock()
 	defer c.unlock()
 	k := &c.keeper
-	k.vouched = true
+	k.judged = true
 	if k.wanted.diskEpoch != 0 && k.wanted.diskEpoch != diskEpoch {
 		k.wanted.forgetful, c.recovery = true, survey{}
 	}

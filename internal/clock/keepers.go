@@ -2,7 +2,7 @@ package clock
 
 // Keepers returns the newest set that the node knows, which may be newer than its View's.
 func (c *Clock) Keepers() Set {
-	c.lock()
-	defer c.unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	return c.set
 }

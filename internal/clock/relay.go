@@ -57,12 +57,13 @@ func (c *Clock) relaysFailed(waited time.Duration) bool {
 func (c *Clock) relay(from topology.NodeID, ask message) {
 	c.reader.highest.raise(ask.value)
 	c.reader.relayingUntil = c.now + busyInterval
-	set, estimator := c.set, c.reader.estimator
+	estimator := c.reader.estimator
 	c.read(func(reading Reading, err error) {
 		if err != nil {
 			return
 		}
-		now := c.env.Now()
+		// The set is no older than the one that was read.
+		now, set := c.env.Now(), c.Keepers()
 		answer := message{
 			kind: relayAnswer, set: set, question: ask.question, counter: max(estimator.guess(now, reading.Stamp, grain), reading.Stamp),
 			value: value{reading.Stamp, reading.Version}, wall: reading.Wall, otherWall: reading.SafeWall,

@@ -17,15 +17,11 @@ const (
 	maxSurveyPause = 100 * time.Millisecond
 )
 
-const (
-	// rejoinWait is how long a restarted keeper waits for one that is silent.
-	rejoinWait = 10 * time.Second
-	// forgottenLeap is over eight years of ticks. Keepers that cannot know what was read skip that far.
-	forgottenLeap = 1 << 38
-)
+// forgottenLeap is over eight years of ticks. Keepers that cannot know what was read skip that far.
+const forgottenLeap = 1 << 38
 
 // survey finds a bound on everything ever read from a set. It seals the set, or
-// brings a forgetful node up to date.
+// brings a forgetful or suspect node up to date.
 type survey struct {
 	// round is 0 unless the survey is under way.
 	round            uint64
@@ -33,6 +29,8 @@ type survey struct {
 	heard, reliable  [MaxKeepers]bool
 	highest          value
 	sawSeal          bool
+	// sealedBefore are the keepers that had reported a seal before this round began.
+	sealedBefore [MaxKeepers]bool
 }
 
 // add counts a report, and says whether there are enough. Every value read is held
@@ -75,7 +73,7 @@ func (c *Clock) newSurvey() survey {
 // tendSurveys returns when to call it next.
 func (c *Clock) tendSurveys() time.Duration {
 	k := &c.keeper
-	if k.vouched && k.wanted.forgetful && c.recovery.round == 0 {
+	if k.judged && k.wanted.forgetful && c.recovery.round == 0 {
 		c.recovery = c.newSurvey()
 	}
 	if c.sealing.round != 0 && c.now >= c.sealing.startedAt+majorityTimeout {
@@ -83,40 +81,6 @@ func (c *Clock) tendSurveys() time.Duration {
 	}
 	c.tendRejoining()
 	return min(c.pursue(&c.recovery, askReport), c.pursue(&c.rejoin, askReport), c.pursue(&c.sealing, askSeal))
-}
-
-// tendRejoining keeps a restarted keeper from answering while it and the silent keepers are a majority. If
-// its whole machine was rolled back, only they may know how far the clock got.
-func (c *Clock) tendRejoining() {
-	k, s := &c.keeper, &c.rejoin
-	if !k.rejoining || !k.vouched {
-		return
-	}
-	if s.round == 0 {
-		*s = c.newSurvey()
-	}
-	silent := c.set.size() - count(s.heard)
-	if self := c.set.index(c.self); self < 0 || s.heard[self] && silent+1 < c.set.majority() || c.set.size() == 1 || c.now >= s.startedAt+rejoinWait {
-		k.rejoining, *s = false, survey{}
-	}
-}
-
-// hearRejoining raises the keeper to another's first report. That may be a ceiling, so the keeper
-// waits for the rest of the cluster to get there, as after its own restart.
-func (c *Clock) hearRejoining(from topology.NodeID, report message) {
-	k, i := &c.keeper, c.set.index(from)
-	if i < 0 || c.rejoin.heard[i] {
-		return
-	}
-	c.rejoin.heard[i] = true
-	if !c.running() {
-		return
-	}
-	k.wanted.ceiling.version = max(k.wanted.ceiling.version, report.version)
-	if report.stamp > k.counter(c.now) {
-		k.base, k.baseAt = report.stamp, c.now+ceilingAhead
-		k.wanted.ceiling.stamp = max(k.wanted.ceiling.stamp, k.base)
-	}
 }
 
 func (c *Clock) pursue(s *survey, kind messageKind) time.Duration {
@@ -142,7 +106,7 @@ func (c *Clock) report(from topology.NodeID, ask message) {
 		c.send(from, message{kind: newerSet})
 		return
 	}
-	if !k.vouched || !c.set.Contains(c.self) {
+	if !k.judged || !c.set.Contains(c.self) {
 		return
 	}
 	if ask.kind == askSeal {
@@ -153,6 +117,10 @@ func (c *Clock) report(from topology.NodeID, ask message) {
 		if k.durable.set.Epoch != c.set.Epoch || !k.durable.sealed {
 			return
 		}
+	}
+	if c.suspect() && (ask.kind == askSeal || !c.set.Contains(from)) {
+		// Only another keeper, which hears more than a majority of them, can use what may be out of date.
+		return
 	}
 	known := k.bound(c.now)
 	if k.wanted.forgetful {
@@ -168,10 +136,7 @@ func (c *Clock) onReport(from topology.NodeID, report message) {
 	}
 	switch report.round {
 	case c.sealing.round:
-		if c.sealing.add(c.set, from, report) {
-			bound := c.sealing.bound(c.set)
-			c.endSealing(Handoff{bound.stamp, bound.version}, nil)
-		}
+		c.hearSeal(from, report)
 	case c.rejoin.round:
 		c.hearRejoining(from, report)
 	case c.recovery.round:
@@ -181,6 +146,28 @@ func (c *Clock) onReport(from topology.NodeID, report message) {
 			c.recovery = survey{}
 		}
 	}
+}
+
+// hearSeal ends the sealing once enough keepers have said twice that they are sealed. After only one round, the first
+// to answer could have been rolled back, and have rejoined from others that the seal had yet to reach.
+func (c *Clock) hearSeal(from topology.NodeID, report message) {
+	s := &c.sealing
+	if !s.add(c.set, from, report) {
+		return
+	}
+	next := c.newSurvey()
+	next.startedAt, next.sealedBefore = s.startedAt, s.sealedBefore
+	confirmed := true
+	for i, heard := range s.heard {
+		confirmed = confirmed && (!heard || s.sealedBefore[i])
+		next.sealedBefore[i] = s.sealedBefore[i] || heard
+	}
+	if !confirmed {
+		*s = next
+		return
+	}
+	bound := s.bound(c.set)
+	c.endSealing(Handoff{bound.stamp, bound.version}, nil)
 }
 
 // recover starts well above what the others hold. A forgotten answer may have

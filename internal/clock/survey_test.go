@@ -30,7 +30,7 @@ func TestANodeThatForgotLongAgoCountsAtOnceAsANewKeeper(t *testing.T) {
 	late.diskEpoch++
 	late.start()
 	w.run(time.Second)
-	late.crash()
+	late.kill()
 	w.replaceBy(1, 2, 4)
 	w.node(2).crash()
 	late.start()
@@ -55,7 +55,7 @@ func TestANodeThatForgotBeingAKeeperStaysAbsent(t *testing.T) {
 	w.node(3).crash()
 	w.node(5).crash()
 	n.clock.Adopt(second)
-	for _, pause := range []time.Duration{5 * time.Second, rejoinWait} {
+	for _, pause := range []time.Duration{5 * time.Second, time.Minute} {
 		w.run(pause)
 		if n.clock.Ready() {
 			t.Fatal("it answers without having caught up")

@@ -28,7 +28,11 @@ type SystemConfig struct {
 	Path string
 	// NewNode says that the node has never run, so that a missing record is no loss.
 	NewNode bool
-	Wall    func() time.Time
+	Lives   Lives
+	// Note is what KeepNote was last given, or nil. It must be kept where a rollback of Path does not reach.
+	Note     []byte
+	KeepNote func([]byte) error
+	Wall     func() time.Time
 	// Failed reports a record that could not be saved. The keeper then stays below
 	// its last ceiling.
 	Failed func(error)
@@ -55,7 +59,7 @@ func Open(config SystemConfig) (*System, error) {
 		return nil, err
 	}
 	env.alarm = cpu.NewAlarm(func() { env.call((*Clock).Wake) })
-	env.clock, err = New(Config{Self: config.Transport.Self(), Record: saved, Seed: rand.Uint64(), Cores: cpu.Cores()}, env)
+	env.clock, err = New(Config{Self: config.Transport.Self(), Record: saved, Note: config.Note, Lives: config.Lives, Seed: rand.Uint64(), Cores: cpu.Cores()}, env)
 	if close(env.opened); err != nil {
 		env.alarm.Close()
 		return nil, err
@@ -105,12 +109,16 @@ func (e *systemEnv) Send(to topology.NodeID, message []byte) {
 	_ = e.config.Transport.Send(to, transport.ClockKinds, message)
 }
 
-func (e *systemEnv) Save(record []byte) {
+func (e *systemEnv) Save(record, note []byte) {
 	if e.closed {
 		return
 	}
 	e.saves.Go(func() {
-		if err := e.file.Write(record); err != nil {
+		err := e.file.Write(record)
+		if err == nil {
+			err = e.config.KeepNote(note)
+		}
+		if err != nil {
 			e.config.Failed(err)
 			return
 		}

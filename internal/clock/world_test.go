@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/system/life"
 	"shoal/internal/values/topology"
 )
 
@@ -44,7 +45,8 @@ type testNode struct {
 	syncTime        time.Duration
 	sendDelay       time.Duration
 	cutOff          bool
-	record          []byte
+	record, note    []byte
+	life            life.ID
 	diskEpoch       uint64
 	wakes, received int
 	askers          map[topology.NodeID]bool
@@ -53,7 +55,7 @@ type testNode struct {
 func newWorld(t testing.TB, seed uint64, nodes int, keepers ...topology.NodeID) *world {
 	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), set: FirstSet(keepers...), maxDelay: 200 * time.Microsecond}
 	for i := range nodes {
-		n := &testNode{world: w, id: topology.NodeID(i + 1), speed: 1, syncTime: time.Millisecond, diskEpoch: 1, askers: map[topology.NodeID]bool{}}
+		n := &testNode{world: w, id: topology.NodeID(i + 1), speed: 1, syncTime: time.Millisecond, diskEpoch: 1, life: 1, askers: map[topology.NodeID]bool{}}
 		w.nodes = append(w.nodes, n)
 		n.start()
 	}
@@ -102,13 +104,20 @@ func (w *world) mustRead(id topology.NodeID) Reading {
 
 func (n *testNode) start() {
 	var err error
-	if n.clock, err = New(Config{Self: n.id, Keepers: n.set, Record: n.record, Seed: n.random.Uint64()}, n); err != nil {
+	if n.clock, err = New(Config{Self: n.id, Keepers: n.set, Record: n.record, Note: n.note, Lives: n, Seed: n.random.Uint64()}, n); err != nil {
 		n.t.Fatal(err)
 	}
-	n.clock.Vouch(n.diskEpoch)
+	n.clock.Judge(n.diskEpoch)
 }
 
-func (n *testNode) crash() { n.clock = nil }
+// kill ends the node's process, and crash cuts its machine's power.
+func (n *testNode) kill() { n.clock = nil }
+
+func (n *testNode) crash() { n.clock, n.note, n.life = nil, nil, n.life+1 }
+
+func (n *testNode) Current() life.ID { return n.life }
+
+func (n *testNode) StoodStill(time.Duration) { n.life++ }
 
 func (n *testNode) Now() time.Duration { return time.Duration(float64(n.now) * n.speed) }
 
@@ -144,11 +153,11 @@ func (n *testNode) Send(to topology.NodeID, message []byte) {
 	}
 }
 
-func (n *testNode) Save(record []byte) {
+func (n *testNode) Save(record, note []byte) {
 	saver := n.clock
 	n.after(n.syncTime, func() {
 		if n.clock == saver {
-			n.record = record
+			n.record, n.note = record, note
 			saver.Saved()
 		}
 	})

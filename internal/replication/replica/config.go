@@ -29,6 +29,8 @@ type Config struct {
 	Shared SharedMemory
 	// Lives may be nil. Each run is then one life.
 	Lives Lives
+	// Machine may be nil. Only a leap of the timers of peers that have not restarted then shows a restore with memory.
+	Machine Machine
 	// Finalized says that the cluster is known to have reached version 7. See Host.Finalize.
 	Finalized bool
 	// TrustFiles is the operator's word that the folder was moved or copied whole
@@ -75,6 +77,8 @@ type Config struct {
 type Anchors struct {
 	// Found holds the notes that earlier runs left.
 	Found [][]byte
+	// Last, unless it is nil, is the last note of the present life. That life ends unless the log ends there.
+	Last []byte
 	// Kept are written after each sync of the log, before anything in it is acknowledged. Their owner closes them.
 	Kept []Anchor
 }

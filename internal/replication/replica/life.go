@@ -3,12 +3,13 @@ package replica
 import (
 	"context"
 
+	"shoal/internal/system/life"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
 )
 
 // Life names a stretch of time in which a node's disk cannot have been rolled back unnoticed. It is random, and never 0.
-type Life uint64
+type Life = life.ID
 
 // Lives tells a Host which life its node is in. Its methods run on the scheduler, and must not block.
 type Lives interface {

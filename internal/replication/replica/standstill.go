@@ -1,9 +1,36 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"shoal/internal/system/life"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
+)
 
 // A machine that is put back with its memory has forgotten the marks that it took or made since, and its disk shows that only if it
 // had synced. But its timer has missed that time, so its peers' timers seem to leap. It then counts as rebooted.
+
+// Machine is the part of life.Lives that looks for such a restore.
+type Machine interface {
+	StoodStill(length time.Duration)
+	Age() time.Duration
+	PeerTimer(topology.NodeID) life.PeerTimer
+	KeepPeerTimer(topology.NodeID, life.PeerTimer)
+}
+
+// resumeLife ends the node's life unless the log ends where that noted. A kill may have come between a sync and its note.
+// A log that goes further was written by a program that took no notes, and may have been rolled back meanwhile.
+func (h *Host) resumeLife() {
+	if h.config.Anchors.Last == nil {
+		return
+	}
+	in := wire.NewReader(h.config.Anchors.Last)
+	last := readSyncPoint(&in)
+	if in.Err() != nil || len(h.identity.runs) == 0 || !h.identity.remembers(last) || h.disk.synced > last.position+1 {
+		h.renewLife("its log is not as it was left")
+	}
+}
 
 // Timers may drift apart by a part in driftShare, as while one is slewed, and by leastStandstill besides.
 const leastStandstill, driftShare = 100 * time.Millisecond, 8
@@ -31,9 +58,11 @@ func (t *peerTimer) observe(head *header, now time.Duration, echoIsOurs bool) (l
 
 // readTimer takes any long gap between steps for a restore that has put the timer forward.
 func (h *Host) readTimer() {
-	due := max(h.now, h.beat.wakeAt)
-	if h.now = h.scheduler.Now(); h.now > due+time.Second && h.beat.wakeAt != 0 && !h.stopped {
-		h.doubtMemory()
+	last := h.now
+	if h.now = h.scheduler.Now(); h.now > max(last, h.beat.wakeAt)+time.Second && h.beat.wakeAt != 0 && !h.stopped {
+		if h.doubtMemory(); h.config.Machine != nil {
+			h.config.Machine.StoodStill(h.now - last)
+		}
 	}
 	h.readLife()
 }

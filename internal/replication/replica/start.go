@@ -32,6 +32,7 @@ func (h *Host) readStore() ([]*replica, error) {
 
 func (h *Host) start(findings wal.Findings, saved []*replica) {
 	h.identity.startedAt = h.now
+	h.resumeLife()
 	h.held.restore(h.identity.startRun(findings, h.config.TrustFiles))
 	h.identity.checkAnchors(h.config.Anchors.Found)
 	if h.identity.moved != 0 {

@@ -24,16 +24,23 @@ var errAnchorInUse = errors.New("another process on this machine is running as t
 
 // openAnchors opens the two notes of how far the log went. The one outside the data folder outlasts a
 // rollback of the folder. The one inside goes wherever the folder goes, and exposes a log that has lost its end.
+// The machine's memory keeps a third, beside the node's life.
 func (n *Node) openAnchors() (replica.Anchors, error) {
-	if n.config.FS != vfs.Default {
-		return n.openAnchorsAmong(nil)
+	var usual []string
+	if n.config.FS == vfs.Default {
+		usual = anchorFolders(n.config.Dir)
 	}
-	return n.openAnchorsAmong(anchorFolders(n.config.Dir))
+	anchors, err := n.openAnchorsAmong(usual)
+	remembered := n.lives.Memory.LogNote()
+	anchors.Last, anchors.Kept = remembered.Read(), append(anchors.Kept, remembered)
+	return anchors, err
 }
+
+func (n *Node) anchorName() string { return fmt.Sprint(n.identity.Cluster, "-", n.ID()) }
 
 // openAnchorsAmong takes the first of the usual folders that works, unless the operator has named one.
 func (n *Node) openAnchorsAmong(usual []string) (anchors replica.Anchors, err error) {
-	inside, name := n.folder.path(anchorName), fmt.Sprint(n.identity.Cluster, "-", n.ID())
+	inside, name := n.folder.path(anchorName), n.anchorName()
 	// The place may have changed since the last start.
 	for _, dir := range usual {
 		if note, err := wal.ReadAnchor(n.config.FS, filepath.Join(dir, name)); err == nil && note != nil && isOwnFolder(dir) {
@@ -82,8 +89,11 @@ func (n *Node) openOutsideAnchor(anchors *replica.Anchors, dir, name string) err
 	if err := n.openAnchor(anchors, disk, path, true); err != nil {
 		return err
 	}
-	n.log.Info("keeping an anchor", "file", path)
-	return nil
+	n.log.Info("keeping an anchor", "file", path, "trusted", n.config.TrustAnchor)
+	if n.config.TrustAnchor {
+		anchors.Kept[0], err = n.trustAnchor(anchors.Kept[0], path)
+	}
+	return err
 }
 
 func (n *Node) openAnchor(anchors *replica.Anchors, disk vfs.FS, path string, synced bool) error {

@@ -62,6 +62,8 @@ type Config struct {
 	// AnchorDir holds a note of how far the log went, and should not be rolled back with Dir. On the
 	// real disk the node finds a place if it is empty.
 	AnchorDir string
+	// TrustAnchor is the operator's word that AnchorDir is never rolled back. A reboot then leaves the node's life as it is.
+	TrustAnchor bool
 	// TrustFiles is the operator's word that Dir was moved whole, and is not an old copy.
 	TrustFiles bool
 	// DeadAfter is how long a node is silent before its work is given to others.
@@ -74,8 +76,8 @@ type Config struct {
 	// if FS is nil.
 	FS       vfs.FS
 	Identify wal.IdentifyFunc
-	// SiteMemory stands in, with FS, for the shared memory that tells this machine from copies.
-	SiteMemory *[SiteBytes]byte
+	// MachineMemory stands in, with FS, for the shared memory that tells this machine from copies.
+	MachineMemory *[MachineBytes]byte
 	// Faults is nil outside of fault tests.
 	Faults   *fault.Injector
 	Tuning   replica.Tuning
@@ -106,6 +108,9 @@ const retainPercent = 5
 func (c Config) withDefaults() (Config, error) {
 	if c.Dir == "" || c.KeysDir == "" {
 		return c, errors.New("a node needs a data folder and a keys folder")
+	}
+	if c.TrustAnchor && c.AnchorDir == "" {
+		return c, errors.New("--trust-anchor needs --anchors, to name the folder that is never rolled back")
 	}
 	c.TLS = cmp.Or(c.TLS, TLSAuto)
 	if c.TLS != TLSAuto && c.TLS != TLSOn && c.TLS != TLSOff {

@@ -34,6 +34,8 @@ import (
 	"shoal/internal/sql"
 	"shoal/internal/sql/audit"
 	"shoal/internal/storage"
+	"shoal/internal/storage/wal"
+	"shoal/internal/system/life"
 	"shoal/internal/system/monitor"
 	"shoal/internal/values/topology"
 )
@@ -64,6 +66,11 @@ type Node struct {
 	folder   *folder
 	identity identity
 	whole    wholeParts
+
+	token *machineToken
+	lives *life.Lives
+	// keeperAnchor is nil unless the anchor is trusted.
+	keeperAnchor *wal.Anchor
 
 	peerPort, sqlPort, httpPort *port
 

@@ -19,7 +19,7 @@ func (n *Node) openSegments(members func() []gossip.Member) error {
 	}
 	n.segments = segments.New(segments.Config{
 		Node: n.ID(), Folder: held, Transport: n.transport, Meta: n.meta, Members: members, CPU: n.config.scheduler, Memory: n.config.memory, Log: n.log,
-		Tuning: cmp.Or(n.config.Segments, segments.DefaultTuning()), Room: n.roomForSegments, Fail: n.fail, Failure: n.Err, Site: n.openSite().name,
+		Tuning: cmp.Or(n.config.Segments, segments.DefaultTuning()), Room: n.roomForSegments, Fail: n.fail, Failure: n.Err, Site: n.token.name,
 		Archive: archive.Config{Env: n.config.Env, FS: n.folder.fs, Dir: n.folder.path(cacheName)},
 	})
 	return nil

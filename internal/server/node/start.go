@@ -54,6 +54,9 @@ func (n *Node) start(ctx context.Context) error {
 		return err
 	}
 	n.log, n.isNew = n.log.With("node", n.ID()), isNew
+	if err := n.openLife(isNew); err != nil {
+		return err
+	}
 	if err := n.startMembership(isNew); err != nil {
 		return err
 	}
@@ -152,12 +155,12 @@ func (n *Node) startMembership(isNew bool) (err error) {
 	n.transport = transport.New(network)
 	n.clock, err = clock.Open(clock.SystemConfig{
 		Transport: n.transport, FS: n.folder.fs, Path: n.folder.path(clockName), NewNode: isNew,
-		Wall: n.config.wallClock(), Failed: n.fail,
+		Lives: n.lives, Note: n.lives.Memory.KeeperNote().Read(), KeepNote: n.keepClockNote, Wall: n.config.wallClock(), Failed: n.fail,
 	})
 	if err != nil {
 		return err
 	}
-	n.onClose(n.clock.Close)
+	n.closers = append(n.closers, n.closeClock)
 	n.meta, err = meta.NewClient(meta.Config{Transport: n.transport, Clock: n.clock.Clock, FS: n.folder.fs, Path: n.folder.path(viewName), Logger: n.log})
 	if err != nil {
 		return err
@@ -204,12 +207,13 @@ func (n *Node) startReplicas() (err error) {
 	config := replica.Config{
 		Node: n.ID(), Store: ranges, FS: n.folder.fs, Dir: n.folder.path(logName), Identify: n.config.Identify,
 		Anchors: anchors, Shared: n.openSharedMemory(), TrustFiles: n.config.TrustFiles, Bootstrap: n.identity.Founding,
+		Lives: n.lives, Machine: n.lives, Finalized: n.meta.Catalog().ClusterVersion >= version.V7,
 		Scheduler: loop, Network: replicaNetwork{lanes{n.transport, transport.ReplicaKinds}},
 		Clock: n.clock, Wall: n.config.wallClock(), Cores: cpu.Cores(), Seed: rand.Uint64(), Logger: n.log, Tuning: cmp.Or(n.config.Tuning, tuning),
 		HasHistory: n.segments.HasHistory,
 		OnChange:   n.rangeChanged,
 		OnEntry:    func(entry replica.Entry) { n.readReplicas.Committed(entry) },
-		OnVerdict:  func(epoch replica.Epoch) { n.clock.Vouch(uint64(epoch)) },
+		OnVerdict:  func(epoch replica.Epoch) { n.clock.Judge(uint64(epoch)) },
 		OnFailure:  n.fail,
 		OnSync:     n.syncs.note,
 	}

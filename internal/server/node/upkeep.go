@@ -59,6 +59,7 @@ func (n *Node) load(farthest time.Duration) backend.NodeLoad {
 func (n *Node) followView(ctx context.Context) {
 	var settings replica.Settings
 	var deaths deathWatch
+	var finalized bool
 	for {
 		view, changed := n.meta.Watch()
 		wanted := replica.DefaultSettings()
@@ -67,6 +68,10 @@ func (n *Node) followView(ctx context.Context) {
 		if wanted != settings {
 			settings = wanted
 			n.host.Configure(settings)
+		}
+		if !finalized && view.Catalog.ClusterVersion >= version.V7 {
+			finalized = true
+			n.host.Finalize()
 		}
 		n.checkMembership(ctx, view)
 		pause := upkeepInterval

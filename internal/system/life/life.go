@@ -57,10 +57,16 @@ type Config struct {
 	// Memory is as the last process left it, or zero.
 	Memory  *Memory
 	Machine Machine
-	// Inherited, unless it is 0, is the life that goes on if Memory has none. It comes from a place that is never rolled back.
-	Inherited ID
+	// Inherited goes on if Memory has no life.
+	Inherited Heritage
 	Random    func() uint64
 	Logger    *slog.Logger
+}
+
+// Heritage is a life and its notes, from a place that outlasts a reboot and is never rolled back. The zero value is none.
+type Heritage struct {
+	ID                  ID
+	LogNote, KeeperNote []byte
 }
 
 // Lives follows a node from one life to the next.
@@ -79,8 +85,9 @@ func Open(config Config) *Lives {
 		*m = Memory{}
 		m.born.Store(int64(l.Machine.Uptime()))
 		m.generation.Store(l.Machine.Generation())
-		if m.id.Store(uint64(l.Inherited)); l.Inherited == 0 {
-			m.id.Store(l.Random() | 1)
+		m.id.Store(l.Random() | 1)
+		if from := l.Inherited; from.ID != 0 && m.log.Write(from.LogNote) == nil && m.keeper.Write(from.KeeperNote) == nil {
+			m.id.Store(uint64(from.ID))
 		}
 		m.version.Store(layoutVersion)
 	}

@@ -23,7 +23,7 @@ func (m *testMachine) Generation() uint64                 { return m.generation 
 func (m *testMachine) Continued(since time.Duration) bool { return m.continuedAt >= since }
 
 func open(memory *Memory, machine Machine, inherited ID) *Lives {
-	return Open(Config{Memory: memory, Machine: machine, Inherited: inherited, Random: rand.Uint64, Logger: slog.New(slog.DiscardHandler)})
+	return Open(Config{Memory: memory, Machine: machine, Inherited: Heritage{ID: inherited}, Random: rand.Uint64, Logger: slog.New(slog.DiscardHandler)})
 }
 
 func TestALifeOutlastsItsProcessAndNotItsMemory(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -126,3 +127,9 @@ func (s *Segment) resize(size int) error {
 
 // Close leaves the bytes for the folder's next user.
 func (s *Segment) Close() error { return errors.Join(unix.Munmap(s.data), s.file.Close()) }
+
+// Detach is Close for bytes that may still be in use. Their addresses stay valid, as zeros that nobody shares.
+func (s *Segment) Detach() error {
+	_, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&s.data[0]), uintptr(len(s.data)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_FIXED|unix.MAP_PRIVATE|unix.MAP_ANON)
+	return errors.Join(err, s.file.Close())
+}

@@ -36,6 +36,11 @@ func testSegment(t *testing.T, folder string) {
 			t.Error("a second user opened the segment")
 		}
 	})
+	detached := must(Open(root, folder))
+	if err := detached.Detach(); err != nil {
+		t.Fatal(err)
+	}
+	detached.Bytes()[0] = 3
 	use(folder, func(s *Segment) {
 		if s.Bytes()[0] != 1 || s.Bytes()[os.Getpagesize()] != 2 {
 			t.Error("the bytes were lost")

@@ -153,6 +153,7 @@ func (c *simulation) pauseNode(victim *node) func() {
 	s.paused = true
 	return func() {
 		c.logf("node %d resumes", victim.id)
+		s.machine.continuedAt = s.machine.Uptime()
 		s.resume()
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"shoal/internal/router/directory"
 	"shoal/internal/router/rangeload"
 	"shoal/internal/storage/wal"
+	"shoal/internal/system/life"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -31,8 +32,12 @@ import (
 type node struct {
 	id   topology.NodeID
 	disk *disk
-	// shared is lost with the power.
+	// shared and memory are lost with the power.
 	shared *sharedMemory
+	memory *life.Memory
+	// lives counts those that have begun. uptimeAhead is how far the last server left the uptime ahead of the world's time.
+	lives       uint64
+	uptimeAhead time.Duration
 	// server is nil while the node is down. refuses then says whether its peers can tell.
 	server  *server
 	refuses bool
@@ -100,6 +105,8 @@ type server struct {
 	*process
 	cluster      *simulation
 	node         *node
+	machine      *machine
+	lives        *life.Lives
 	clock        *clock.Clock
 	host         *replica.Host
 	readReplicas *readreplica.Host
@@ -133,20 +140,24 @@ func (c *simulation) start(n *node) {
 
 func (s *server) open() (err error) {
 	c, n := s.cluster, s.node
-	s.clock, err = clock.New(clock.Config{Self: n.id, Keepers: c.keepers, Record: n.disk.clockRecord, Seed: s.random.Uint64()}, clockEnv{s})
+	s.openLives()
+	s.clock, err = clock.New(clock.Config{
+		Self: n.id, Keepers: c.keepers, Record: n.disk.clockRecord, Note: n.memory.KeeperNote().Read(), Lives: s.lives, Seed: s.random.Uint64(),
+	}, clockEnv{s})
 	if err != nil {
 		return err
 	}
 	s.directory = directory.New(metaRange{c})
 	s.host, err = replica.Open(replica.Config{
 		Node: n.id, Store: &store{server: s}, FS: n.disk.log, Dir: "log", Shared: n.shared, Bootstrap: n.id == 1,
+		Lives: s.lives, Machine: s.lives, Anchors: replica.Anchors{Last: n.memory.LogNote().Read(), Kept: []replica.Anchor{n.memory.LogNote()}},
 		Identify:  func(string) (wal.FileIdentity, error) { return wal.FileIdentity{Inode: n.disk.inode}, nil },
 		Scheduler: steps{s}, Clock: s.clock, Wall: func() time.Time { return time.UnixMicro(clockEnv{s}.Wall()) },
 		Network: replicaPort{port{from: s, receive: func(to *server, from topology.NodeID, frame []byte) { to.host.Receive(from, frame) }}},
 		Seed:    s.random.Uint64(), Logger: s.logger(), Tuning: c.setup.tuning,
 		HasHistory: hasHistory,
 		OnEntry:    func(entry replica.Entry) { s.readReplicas.Committed(entry) },
-		OnVerdict:  func(epoch replica.Epoch) { s.clock.Vouch(uint64(epoch)) },
+		OnVerdict:  func(epoch replica.Epoch) { s.clock.Judge(uint64(epoch)) },
 		OnFailure: func(err error) {
 			if !errors.Is(err, errDiskFailed) {
 				c.failf("node %d stops: %v", n.id, err)
@@ -177,7 +188,7 @@ func (s *server) scheduler() tasks { return tasks{s.process} }
 // crash cuts a node's power. If noticed is set, its peers see their connections close.
 func (c *simulation) crash(n *node, noticed bool) {
 	c.endProcess(n, noticed)
-	n.shared = nil
+	n.shared, n.memory = nil, nil
 }
 
 // endProcess loses all that crash does, but for the shared memory.
@@ -190,6 +201,7 @@ func (c *simulation) endProcess(n *node, noticed bool) {
 	for device := range deviceCount {
 		c.notePromises(device)
 	}
+	n.uptimeAhead = n.server.machine.Uptime() - c.now
 	n.server.kill()
 	n.server.vanished = !noticed && c.chance(0.5)
 	for _, wake := range n.server.callers {
@@ -212,6 +224,7 @@ const observeInterval = time.Second
 // observe does what a node does now and then with the meta range's knowledge.
 func (s *server) observe() {
 	s.After(observeInterval, s.observe)
+	s.vouchIfAwaitingLost()
 	c := s.cluster
 	if c.metaOutages > 0 {
 		return
@@ -262,10 +275,11 @@ func (e clockEnv) Send(to topology.NodeID, message []byte) {
 	_ = port{from: e.server, receive: receive}.send(to, message)
 }
 
-func (e clockEnv) Save(record []byte) {
+func (e clockEnv) Save(record, note []byte) {
 	record = bytes.Clone(record)
 	e.do(e.diskLatency(), func() {
 		e.node.disk.clockRecord = record
+		_ = e.node.memory.KeeperNote().Write(note) // It fits.
 		e.clock.Saved()
 	})
 }

@@ -56,6 +56,11 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.KeysDir, "keys", "", "folder made by shoal init")
 	flags.StringVar(&c.Dir, "dir", "", "this node's data folder")
 	flags.StringVar(&c.AnchorDir, "anchors", "", "folder for a small file that exposes a rollback of --dir; best on another volume (default: found by the node)")
+	// --trust-anchor makes a reboot cost no more than a restart of the process: after a power cut, a bare majority serves without
+	// waiting for the other voters or for shoal vouch. It is off because an image of a whole machine takes the anchor back too, and
+	// a node that then counts in full can lose acknowledged writes. Turn it on where --anchors is never restored from a snapshot or
+	// backup, as on bare metal. See journal/lives.md.
+	flags.BoolVar(&c.TrustAnchor, "trust-anchor", false, "the --anchors folder is never rolled back, so this node need not be confirmed by its peers after a reboot")
 	flags.StringSliceVar(&c.Join, "join", nil, "peer addresses of any of the cluster's nodes")
 	flags.StringVar(&c.Listen.SQL, "sql", "127.0.0.1:7400", "address to serve SQL on")
 	flags.StringVar(&c.Listen.HTTP, "http", "127.0.0.1:7401", "address to serve HTTP on")

@@ -134,7 +134,7 @@ func (c *Cluster) Restart(i int) {
 	}
 	identity := wal.FileIdentity{Inode: 1, Changed: s.restores}
 	s.config.Identify = func(string) (wal.FileIdentity, error) { return identity, nil }
-	s.config.SiteMemory = cmp.Or(s.config.SiteMemory, new([node.SiteBytes]byte))
+	s.config.MachineMemory = cmp.Or(s.config.MachineMemory, new([node.MachineBytes]byte))
 	for _, other := range c.slots {
 		if other != s {
 			s.config.Join = append(s.config.Join, other.config.Listen.Peer)
@@ -167,7 +167,7 @@ func (c *Cluster) Crash(slots ...int) {
 		s.disk = c.CopyDisk(i)
 		_ = s.node.Abort() // It writes to a disk that is no longer the slot's.
 		s.node = nil
-		s.config.SiteMemory = nil
+		s.config.MachineMemory = nil
 		c.SetFaults(i, fault.Plan{})
 	}
 }
