@@ -14,7 +14,7 @@ const othersBits = 0o077
 // catalog's verifiers are in several of them, and allow passwords to be guessed offline.
 //
 // It sets the process's umask, and mends what an earlier release has written. Files within the log
-// are left alone, as a new mode would make them look restored.
+// are left alone, as a new mode would make them look restored where files have no time of birth.
 func keepPrivate(dir string, log *slog.Logger) {
 	syscall.Umask(othersBits)
 	for _, name := range []string{identityName, viewName, metaName, logName, dataName, segmentsName, copiesName, damagedName} {

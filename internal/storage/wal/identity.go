@@ -2,16 +2,28 @@ package wal
 
 import (
 	"io/fs"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// FileIdentity is what copying a file cannot preserve.
+// FileIdentity is what copying a file cannot preserve. Its times are Unix nanoseconds. They are only compared with
+// earlier ones of the same file, so the wall clock need not be right.
 type FileIdentity struct {
 	Inode uint64
-	// Changed is the inode's change time in Unix nanoseconds. It is only compared
-	// for equality, so the wall clock need not be right.
+	// Changed is the inode's change time, which a new mode or owner moves too.
 	Changed int64
+	// Born and Written are when the file was made and last written. They are never stored, and are 0 where files have no time of birth.
+	Born, Written int64
+}
+
+// creationTime bounds how far apart a file's times are when it has just been made.
+const creationTime = int64(time.Second)
+
+// is reports whether a file that is never written is the one that had the noted identity just after it was made.
+func (id FileIdentity) is(noted FileIdentity) bool {
+	atCreation := func(at int64) bool { return at <= noted.Changed && noted.Changed-at < creationTime }
+	return id.Inode == noted.Inode && (id.Changed == noted.Changed || id.Born != 0 && atCreation(id.Born) && atCreation(id.Written))
 }
 
 // IdentifyFunc returns the identity of the file at path.
@@ -23,7 +35,13 @@ func IdentifyFile(path string) (FileIdentity, error) {
 	if err := unix.Stat(path, &stat); err != nil {
 		return FileIdentity{}, &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
-	return FileIdentity{Inode: stat.Ino, Changed: stat.Ctim.Nano()}, nil
+	identity := FileIdentity{Inode: stat.Ino, Changed: stat.Ctim.Nano()}
+	// Some sandboxes refuse statx.
+	var more unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &more); err == nil && more.Mask&unix.STATX_BTIME != 0 {
+		identity.Born, identity.Written = time.Unix(more.Btime.Sec, int64(more.Btime.Nsec)).UnixNano(), stat.Mtim.Nano()
+	}
+	return identity, nil
 }
 
 // segmentIdentity ties a segment to the files that it was written as. Appending

@@ -84,7 +84,7 @@ func (l *Log) load(replay func([]byte) error) (copied bool, err error) {
 	if errors.Is(err, fs.ErrNotExist) || err != nil && durable.HasDamagedInode(l.options.FS, l.path(header.first, sealSuffix)) {
 		return true, nil
 	}
-	return identity != header.identity, err
+	return identity.inode != header.identity.inode || !identity.seal.is(header.identity.seal), err
 }
 
 // findSegments lists the segments, and removes the spares and what a crash left of a new one.

@@ -242,6 +242,30 @@ func TestACopyIsNoticedUntilItIsWrittenTo(t *testing.T) {
 	}
 }
 
+func TestAChangeOfModeIsNoCopyAndWritingOverTheFilesIs(t *testing.T) {
+	options := onDisk(t)
+	log, _, _ := open(t, options)
+	appendSome(t, log, 1)
+	seal := log.path(log.segments[0], sealSuffix)
+	made, err := IdentifyFile(seal)
+	if must(t, err); made.Born == 0 {
+		t.Skip("files have no time of birth here")
+	}
+	// The times of files advance in steps.
+	for now := made; now.Changed == made.Changed; {
+		must(t, os.Chmod(seal, 0o660))
+		now, err = IdentifyFile(seal)
+		must(t, err)
+	}
+	if _, findings, _ := open(t, options); findings.Copied {
+		t.Error("a new mode was taken for a copy")
+	}
+	must(t, os.WriteFile(seal, nil, 0o600))
+	if _, findings, _ := open(t, options); !findings.Copied {
+		t.Error("a copy over the same files went unseen")
+	}
+}
+
 func TestANewerFormatIsRefusedByName(t *testing.T) {
 	options := onDisk(t)
 	log, _, _ := open(t, options)
