@@ -85,6 +85,13 @@ func (c *Clock) Vouch(vouched life.ID) {
 	}
 }
 
+// Suspect reports whether the node is a keeper that cannot prove its record current yet.
+func (c *Clock) Suspect() bool {
+	c.lock()
+	defer c.unlock()
+	return c.suspect() && c.set.Contains(c.self)
+}
+
 // Awaited returns the keepers that this one has yet to hear before it may answer. It is empty unless the node is a suspect keeper.
 func (c *Clock) Awaited() (silent []topology.NodeID) {
 	c.lock()

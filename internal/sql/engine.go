@@ -66,6 +66,8 @@ type Config struct {
 	Spools spool.Disk
 	// DiskFull, if set, reports whether this node has stopped for want of space.
 	DiskFull func() bool
+	// DescribeWait, if set, returns backend.DescribeWait of the cluster's nodes.
+	DescribeWait func() string
 	// AdmitLate, if set, may refuse a plain query that has waited long to begin.
 	AdmitLate func() error
 	// Observe, if set, is called after each statement, on the goroutine that ran it.

@@ -377,7 +377,7 @@ func (s *Session) failed(err error) error {
 	if full := s.engine.config.DiskFull; sqlstate.Is(err, sqlstate.Unavailable) && full != nil && full() {
 		return sqlstate.Errorf(sqlstate.Unavailable, "this node's disk is full, and its reserve is used up; %v", err)
 	}
-	return err
+	return backend.ExplainWait(err, s.engine.config.DescribeWait)
 }
 
 // StatementChanges reports whether the statement that is completing has made changes which a rollback would undo.

@@ -36,6 +36,8 @@ type RangeStatus struct {
 	Applied uint64
 	// Silent lists the voters that did not answer.
 	Silent []topology.NodeID
+	// Awaited lists the missing voters that the range waits for, because others cannot prove their disks current.
+	Awaited []topology.NodeID
 	// Holed says that every voter which answers lacks some archived readings, so that reads of them are refused.
 	Holed bool
 	// Diverged lists the members that hold committed writes which the range has lost.
@@ -111,6 +113,8 @@ type NodeLoad struct {
 	// A node with MemoryFull takes no new sensors, and one with DiskFull has no room for new data.
 	MemoryFull, DiskFull bool
 	Room                 Room
+	// Awaits is empty unless a range or the clock is stopped because this node cannot prove its disk current.
+	Awaits Awaited
 }
 
 // HubSizes is how many relays and hubs a zone uses, and into how many shares those divide the ranges. With no shares, they keep no standing copies.

@@ -73,12 +73,15 @@ func CheckReplicated(up, keepers []topology.NodeID, ranges []RangeVotes) error {
 // IsUp reports whether the node answers, and so whether its load is current.
 func (n *NodeStatus) IsUp() bool { return n.State == NodeLive || n.State == NodeDraining && !n.Silent }
 
-// Problem says why a node that is up refuses some writes, or that a draining one is not up, or is empty.
+// Problem says why a node that is up waits or refuses some writes, or that a draining one is not up, or is empty.
 func (n *NodeStatus) Problem() string {
 	if n.State == NodeDraining && n.Silent {
 		return "does not answer"
 	}
 	var problems []string
+	if n.IsUp() && n.Awaits != (Awaited{}) {
+		problems = append(problems, "waits for "+nameNodes(n.Awaits.Nodes()))
+	}
 	if n.IsUp() && n.MemoryFull {
 		problems = append(problems, "memory full")
 	}
@@ -155,6 +158,8 @@ func (r *RangeStatus) problem(up map[topology.NodeID]topology.Node, zones int, n
 		return fmt.Sprintf("nodes %v hold acknowledged writes that the others have lost; see their logs", r.Diverged), 2*live <= voters
 	case 2*live <= voters:
 		return fmt.Sprintf("no majority: %d of %d voters are live%s", live, voters, lacking), true
+	case len(r.Awaited) > 0:
+		return fmt.Sprintf("waits for %s: %d of %d voters are live, but not all can prove their disks current", nameNodes(r.Awaited), live, voters), true
 	case r.Holed:
 		return fmt.Sprintf("%d of %d voters are live, and each lacks some archived readings, so reads of those are refused; if that lasts, see shoal recover", live, voters), false
 	case r.Leader == 0:

@@ -35,6 +35,9 @@ func holdingsOf(node topology.NodeID, status replica.Status) holdings {
 			Status: backend.RangeStatus{Range: local.Range, Diverged: local.Diverged, Applied: local.Applied},
 			Term:   local.Term, LastIndex: local.LastIndex, Whole: local.Complete && !local.Lost, Holed: local.Holed, Doubted: local.Doubted,
 		})
+		if local.Wait != nil {
+			held.Sightings[len(held.Sightings)-1].Status.Awaited = local.Wait.Missing
+		}
 	}
 	return held
 }
@@ -87,7 +90,7 @@ func (b *Balancer) survey(ctx context.Context) ([]backend.RangeStatus, map[topol
 	newest := directory.New(nil)
 	metaRange := b.Meta.View().Meta
 	leaders := map[topology.RangeID]sighting{}
-	diverged := map[topology.RangeID][]topology.NodeID{}
+	diverged, awaited := map[topology.RangeID][]topology.NodeID{}, map[topology.RangeID][]topology.NodeID{}
 	// A copy of another generation may be of a history that a recovery gave up.
 	type version struct {
 		id         topology.RangeID
@@ -100,7 +103,7 @@ func (b *Balancer) survey(ctx context.Context) ([]backend.RangeStatus, map[topol
 		for _, seen := range held.Sightings {
 			r := seen.Status.Range
 			newest.Learn(r, 0)
-			diverged[r.ID] = append(diverged[r.ID], seen.Status.Diverged...)
+			diverged[r.ID], awaited[r.ID] = append(diverged[r.ID], seen.Status.Diverged...), append(awaited[r.ID], seen.Status.Awaited...)
 			if of := (version{r.ID, r.Generation}); seen.Whole {
 				applied[of] = max(applied[of], seen.Status.Applied)
 			}
@@ -130,7 +133,7 @@ func (b *Balancer) survey(ctx context.Context) ([]backend.RangeStatus, map[topol
 	list := func(r topology.Range, span keys.Span) {
 		status := leaders[r.ID].Status
 		r.Span, status.Range, status.Diverged = span, &r, slices.Compact(slices.Sorted(slices.Values(diverged[r.ID])))
-		status.Applied = applied[version{r.ID, r.Generation}]
+		status.Applied, status.Awaited = applied[version{r.ID, r.Generation}], slices.Compact(slices.Sorted(slices.Values(awaited[r.ID])))
 		intact := false
 		for _, member := range r.Replicas {
 			held, answered := answers[member.Node]

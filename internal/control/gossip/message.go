@@ -17,6 +17,13 @@ type report struct {
 	beatAt   time.Duration
 }
 
+// An entry ends with nothing, a load, or a load and the nodes that are awaited. No node has those before cluster version 7.
+const (
+	noLoad byte = iota
+	plainLoad
+	waitingLoad
+)
+
 // message holds the nodes that the sender has just heard and whether it wants their answers, its own entry, the news, and some other entries in turn.
 func (t *table) message(now time.Duration, revision uint64) []byte {
 	dst := wire.AppendUint(nil, revision)
@@ -58,10 +65,19 @@ func (t *table) appendQueued(dst []byte, now time.Duration, queue *[]topology.No
 func (t *table) appendEntry(dst []byte, now time.Duration, id topology.NodeID, withLoad bool) []byte {
 	e := t.entry(id)
 	dst = append(wire.AppendUint(wire.AppendUint(dst, id), e.beat), byte(e.liveness()))
-	dst = wire.AppendBool(dst, withLoad)
-	if withLoad {
-		e.told = gistOf(&e.load)
-		dst = appendLoad(wire.AppendInt(dst, (now-e.beatAt).Milliseconds()), e.load)
+	if !withLoad {
+		return append(dst, noLoad)
+	}
+	e.told = gistOf(&e.load)
+	form := plainLoad
+	if e.load.Awaits != (backend.Awaited{}) {
+		form = waitingLoad
+	}
+	dst = appendLoad(wire.AppendInt(append(dst, form), (now-e.beatAt).Milliseconds()), e.load)
+	if form == waitingLoad {
+		for _, node := range e.load.Awaits {
+			dst = wire.AppendUint(dst, node)
+		}
 	}
 	return dst
 }
@@ -79,9 +95,12 @@ func (t *table) receive(now time.Duration, from topology.NodeID, message []byte)
 	returning := t.entry(from).isReturning(now)
 	for in.Len() > 0 {
 		id, heard := topology.NodeID(in.Uint()), report{beat: in.Uint(), liveness: liveness(in.Byte())}
-		if in.Bool() {
+		if form := in.Byte(); form != noLoad {
 			heard.beatAt = now - time.Duration(in.Int())*time.Millisecond
 			heard.load = readLoad(&in)
+			for i := 0; form == waitingLoad && i < len(heard.load.Awaits); i++ {
+				heard.load.Awaits[i] = topology.NodeID(in.Uint())
+			}
 		}
 		if returning {
 			heard.liveness = min(heard.liveness, isRumoured)

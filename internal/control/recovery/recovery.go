@@ -46,6 +46,8 @@ const (
 	kindHeld
 	kindSetAside
 	kindGiveUp
+	kindVouchFor
+	kindVouch
 )
 
 const (

@@ -45,6 +45,8 @@ type Overview struct {
 	Limited bool `json:"limited"`
 	// Admin says that the caller is shown other users' statements.
 	Admin bool `json:"admin"`
+	// Wait says which nodes wait for a missing one, and how to end that.
+	Wait string `json:"wait"`
 	// Problem says why a part is missing, if one is.
 	Problem string `json:"problem"`
 
@@ -102,6 +104,7 @@ func (c *Console) Overview(ctx context.Context, caller auth.Identity, since time
 	o := &Overview{Now: seconds(now), HeatStep: backend.HeatStep.Seconds(), positions: map[keys.Span]int{}}
 	o.Admin = caller.Role == catalog.AdminRole
 	nodes, nodesErr := c.Admin.Nodes(ctx)
+	o.Wait = backend.DescribeWait(nodes)
 	for _, n := range nodes {
 		// Gossip takes a node for live until it has had time to answer.
 		if n.IsUp() && n.Cores == 0 && n.ID != c.Node {

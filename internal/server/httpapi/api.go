@@ -67,7 +67,9 @@ type Config struct {
 	Closed func() error
 	// Ready returns why the node should not be sent work, or nil.
 	Ready func(ctx context.Context) error
-	Log   *slog.Logger
+	// DescribeWait, if set, returns backend.DescribeWait of the cluster's nodes.
+	DescribeWait func() string
+	Log          *slog.Logger
 }
 
 type api struct {
@@ -170,7 +172,7 @@ func (a *api) authorise(role catalog.Role, serve func(http.ResponseWriter, *http
 		judge, current, err := a.catalogFor(r.Context(), role, arrived)
 		if err != nil {
 			a.countRefusal(role, arrived, http.StatusServiceUnavailable, err)
-			writeError(w, http.StatusServiceUnavailable, err.Error()+"; nothing was saved")
+			writeError(w, http.StatusServiceUnavailable, backend.ExplainWait(err, a.DescribeWait).Error()+"; nothing was saved")
 			return
 		}
 		taken := time.Now()

@@ -80,7 +80,7 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 	switch {
 	case failed != nil:
 		status = failed.status
-		refusePost(w, r, status, failed.Error()+"; "+p.fate(status))
+		refusePost(w, r, status, backend.ExplainWait(failed.error, a.DescribeWait).Error()+"; "+p.fate(status))
 	case !p.AsSent():
 		status = a.answerInPart(w, r, p)
 	default:

@@ -26,6 +26,7 @@ func (a ownAdmin) Nodes(ctx context.Context) ([]backend.NodeStatus, error) {
 			nodes[i].FarthestPeerMillis = a.node.transport.Farthest().Seconds() * 1000
 		}
 	}
+	a.node.addKnownWaits(nodes)
 	return nodes, err
 }
 

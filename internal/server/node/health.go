@@ -24,8 +24,19 @@ const (
 
 // Ready returns nil if the node can take a snapshot, is doing its share of the clock's
 // work, has every replica that the ranges count on it or its zone for, with its history, and holds no range that lacks a majority or some readings.
-// It may then be sent clients, and the next node may be restarted.
+// None of its voters is suspect. It may then be sent clients, and the next node may be restarted or rebooted.
 func (n *Node) Ready(ctx context.Context) error {
+	err := n.checkReady(ctx)
+	if err == nil || n.Err() != nil {
+		return err
+	}
+	if wait := n.describeWait(); wait != "" {
+		return fmt.Errorf("%w: %s", err, wait)
+	}
+	return err
+}
+
+func (n *Node) checkReady(ctx context.Context) error {
 	if err := errors.Join(n.Err(), n.checkCertificate(), n.migration.Pending()); err != nil {
 		return err
 	}
@@ -74,7 +85,8 @@ func errNoMajority(r *topology.Range) error {
 }
 
 func (n *Node) isBehind(r replica.RangeStatus) bool {
-	return r.Lost || r.CatchingUp || r.Holed || r.LastIndex > r.Applied+maxReadyLag || n.isAwaitedBy(r.Range)
+	own, _ := r.Range.ReplicaOn(n.ID())
+	return r.Suspect && own.Role.Votes() || r.Lost || r.CatchingUp || r.Holed || r.LastIndex > r.Applied+maxReadyLag || n.isAwaitedBy(r.Range)
 }
 
 // isAwaitedBy reports whether a range is short of voters until this node's learner has caught up.
@@ -101,7 +113,7 @@ func unavailableRanges(status replica.Status) (unavailable []*topology.Range) {
 				}
 			}
 		}
-		if !r.Lost && (r.Leader == 0 || 2*suspects >= voters) {
+		if !r.Lost && (r.Leader == 0 || r.Wait != nil || 2*suspects >= voters) {
 			unavailable = append(unavailable, r.Range)
 		}
 	}

@@ -103,6 +103,7 @@ type Node struct {
 	surveys  surveys
 	paused   pauseWatch
 	absences absences
+	advice   advice
 	syncs    longestSync
 	// metaLeadership is signalled when this node comes to lead the meta range.
 	metaLeadership chan struct{}

@@ -86,6 +86,7 @@ func (n *Node) start(ctx context.Context) error {
 		n.log.Warn("cannot read how far this node has the frozen buckets of roll-ups, and will find that out again", "error", err)
 	}
 	recovery.Serve(n.transport, n.host, n.meta, n.engine, n.segments, n)
+	recovery.ServeVouching(n.transport, n.host, n.meta, n.lives)
 	n.migration = migrate.New(migrate.Config{Transport: n.transport, Meta: n.meta, Host: n.host, Rows: n.engine, Log: n.log, Skip: n.config.Unmigrated})
 	recovery.ServeSweeps(n.transport, n.router, n.copies)
 	hubs := n.newHubChooser()
@@ -297,7 +298,7 @@ func (n *Node) startEngine() {
 		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(), AwaitTurn: n.router.AwaitTurn,
 		Exporter: exporter{n}, Spools: n.spools(), SweepGivenUp: n.sweepGivenUp,
 		DiskFull: func() bool { return reserve.IsFull(n.Err()) },
-		Observe:  n.monitor.Observe, Monitor: n.monitor, AdmitLate: n.router.AdmitLate,
+		Observe:  n.monitor.Observe, Monitor: n.monitor, AdmitLate: n.router.AdmitLate, DescribeWait: n.describeWait,
 	})
 }
 
@@ -319,7 +320,7 @@ func (n *Node) startServers(hubs *hubChooser) error {
 
 	n.httpServer = httpapi.NewServer(httpapi.Config{
 		Cluster: n.identity.Cluster, Node: n.ID(), Reader: n.router, Saver: &ingest.Saver{Writer: n.router, Record: n.recordNow, TableWait: n.config.TableWait}, Schema: timelySchema{n.meta, n.router, n.sign}, Monitor: n.monitor, Log: n.log, Audit: &n.audit,
-		CPU: n.config.scheduler, Memory: n.config.memory, Spools: n.spools(), AwaitTurn: n.router.AwaitTurn, Closed: n.migration.Pending, Ready: n.Ready, Around: ports.around,
+		CPU: n.config.scheduler, Memory: n.config.memory, Spools: n.spools(), AwaitTurn: n.router.AwaitTurn, Closed: n.migration.Pending, Ready: n.Ready, DescribeWait: n.describeWait, Around: ports.around,
 		Console: &console.Console{Node: n.ID(), Engine: n.engine, Admin: ownAdmin{n.balancer, n}, Observer: n.balancer, Schema: n.meta},
 	})
 	var listener net.Listener = cpu.Listener{Acceptor: ports.http}

@@ -44,6 +44,9 @@ func (n *Node) startUpkeep(isNew bool, hubs *hubChooser) {
 func (n *Node) load(farthest time.Duration) backend.NodeLoad {
 	load := n.balancer.Load()
 	load.Cores, load.FarthestPeerMillis = cpu.Cores(), farthest.Seconds()*1000
+	if n.meta.Catalog().ClusterVersion >= version.V7 {
+		load.Awaits = n.knownWaits()[n.ID()]
+	}
 	lacks := n.ownShortage()
 	load.MemoryFull, load.DiskFull = lacks.Memory, lacks.Disk
 	if lacks.Memory {

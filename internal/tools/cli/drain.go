@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"strconv"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
@@ -22,11 +21,11 @@ moves go on, and running it again finishes the removal. It also removes a dead n
 		Args:    cobra.ExactArgs(1),
 	}
 	command.RunE = addTargetFlags(command).run(func(command *cobra.Command, target client.Target, args []string) error {
-		id, err := strconv.ParseUint(args[0], 10, 32)
+		id, err := parseNodeID(args[0])
 		if err != nil {
-			return fmt.Errorf("%q is not a node id; `shoal status` lists them", args[0])
+			return err
 		}
-		if err := drain(command.Context(), target, id); err != nil {
+		if err := drain(command.Context(), target, uint64(id)); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "node %d has been drained and removed; its folder can be deleted, but for any files in segments/aside that you want to keep\n", id)

@@ -32,6 +32,9 @@ const (
 		SELECT node_id AS node, machine, state,
 			CASE WHEN 2 * live <= total THEN 'no majority: ' ELSE '' END || live || ' of ' || total || ' keepers are live' AS problem
 		FROM keepers, (SELECT count(*) FILTER (WHERE up) AS live, count(*) AS total FROM keepers) counts WHERE NOT up ORDER BY node_id`
+	waitsQuery = `SELECT node_id AS node, machine, problem,
+			(SELECT 'shoal vouch ' || string_agg(node_id::text, ' ' ORDER BY node_id) FROM shoal.nodes WHERE problem LIKE 'waits for %') AS "unless rolled back run"
+		FROM shoal.nodes WHERE problem LIKE 'waits for %' ORDER BY node_id`
 	// Zones of one region are under 5 ms apart.
 	warningsQuery = `SELECT format('nodes are up to %s ms apart, and every statement waits for such round trips; keep a cluster in one region',
 				round(max(farthest_peer_ms))) AS warning
@@ -50,7 +53,8 @@ type section struct{ key, title, query string }
 
 var statusSections = []section{
 	{"nodes", "Nodes", nodesQuery}, {"hottest_ranges", "Hottest ranges", hottestQuery}, {"missing_keepers", "Keepers that the clock lacks", clockQuery},
-	{"weak_ranges", "Ranges that lack replicas", weakQuery}, {"weak_segments", "History that lacks copies", segmentsQuery}, {"warnings", "Warnings", warningsQuery},
+	{"weak_ranges", "Ranges that lack replicas", weakQuery}, {"weak_segments", "History that lacks copies", segmentsQuery},
+	{"waiting_nodes", "Nodes that cannot prove their disks current", waitsQuery}, {"warnings", "Warnings", warningsQuery},
 }
 
 func newStatusCommand() *cobra.Command {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // ManifestName is the file in a local cluster's folder that says how to reach it.
@@ -64,4 +65,18 @@ func (m *Manifest) write(dir string) error {
 		return err
 	}
 	return os.Rename(path+".new", path)
+}
+
+// PeerAccess returns the keys folder of the local cluster in dir, and the peer address of one of its nodes.
+func PeerAccess(dir string, id int) (keysDir, address string, err error) {
+	manifest, err := ReadManifest(dir)
+	if err != nil {
+		return "", "", err
+	}
+	for _, node := range manifest.Nodes {
+		if keys, peer := slices.Index(node.Argv, "--keys"), slices.Index(node.Argv, "--peer"); node.ID == id && min(keys, peer) >= 0 && max(keys, peer) < len(node.Argv)-1 {
+			return node.Argv[keys+1], node.Argv[peer+1], nil
+		}
+	}
+	return "", "", fmt.Errorf("%s lists no node %d", filepath.Join(dir, ManifestName), id)
 }

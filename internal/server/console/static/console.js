@@ -91,7 +91,7 @@ async function showUser() {
   if (main.isConnected) byID("who").textContent = rows ? `Logged in as ${rows[0][0]}` : "";
 }
 
-function showProblems({ problem, weak }) {
+function showProblems({ problem, wait, weak }) {
   const refusing = (weak ?? []).filter((range) => range.refusing).length;
   const name = (which, test) => {
     const ids = nodes.filter(test).map(({ id }) => id);
@@ -100,6 +100,7 @@ function showProblems({ problem, weak }) {
   };
   byID("problem").textContent = [
     refusing && `${refusing} of the ranges ${refusing > 1 ? "have" : "has"} no majority, so reads and writes there are refused.`,
+    wait && `Waiting: ${wait}.`,
     name("Not answering", ({ state }) => state === "dead" || state === "suspect"),
     name("Not heard from yet", ({ state }) => state === "unknown"),
     name("Memory is full, so new sensors are refused", (node) => node.problem.includes("memory full")),
