@@ -69,6 +69,8 @@ type NodeStatus struct {
 	Keeper bool
 	// Silent says that the node has stopped answering, which the state of a draining one does not.
 	Silent bool
+	// MachineSilent says that the node is dead, and that its machine has for as long not even refused a connection.
+	MachineSilent bool
 	NodeLoad
 }
 

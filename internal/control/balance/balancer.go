@@ -117,9 +117,9 @@ type ledRange struct {
 	planner *policy.Planner
 	state   policy.Range
 	usage   rangeUsage
-	// Spreading a hot range waits for no other job.
-	spreading, tending jobSlot
-	arrival            arrivalWatch
+	// Spreading a hot range waits for no other job, and nor does a demotion.
+	spreading, tending, demoting jobSlot
+	arrival                      arrivalWatch
 	// The range looks at no merge before nextMerge.
 	nextMerge time.Duration
 	// endMerge ends the last job that looked at one, if that still runs. It may be nil.
@@ -145,7 +145,9 @@ type jobSlot struct {
 func (s jobSlot) free(now time.Duration) bool { return !s.running && now >= s.next }
 
 // working reports whether a job of this node is changing the range.
-func (r *ledRange) working() bool { return r.spreading.running || r.tending.running }
+func (r *ledRange) working() bool {
+	return r.spreading.running || r.tending.running || r.demoting.running
+}
 
 // New returns a Balancer that answers its peers. Run makes it act.
 func New(config Config) *Balancer {
@@ -311,6 +313,9 @@ func (b *Balancer) startJobLocked(ctx context.Context, now time.Duration, r *led
 		if _, ok := r.planner.Spread(now, &r.state, b.viewLocked()); ok {
 			b.runLocked(ctx, r, &r.spreading, tick, func() error { return b.spread(ctx, r) })
 		}
+	}
+	if step, ok := b.viewLocked().Demotion(r.state.Range); ok && r.demoting.free(now) {
+		b.runLocked(ctx, r, &r.demoting, retryAfter, func() error { return b.execute(ctx, step, false) })
 	}
 	if r.tending.running && r.endMerge != nil && b.viewLocked().LacksVoter(r.state.Range) {
 		// A merge waits for its neighbour's moves, however long they take. A repair must not.

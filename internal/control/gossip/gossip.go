@@ -158,6 +158,7 @@ func (g *Gossip) memberLocked(now time.Duration, view *meta.View, node meta.Node
 		member.State = backend.NodeRemoved
 	case node.Displaced || member.DownFor > g.config.DeadAfter:
 		member.State = backend.NodeDead
+		member.MachineSilent = member.DownFor > g.config.DeadAfter && g.config.Transport.MachineSilent(node.ID, g.config.DeadAfter)
 	case node.State == meta.Draining:
 		member.State = backend.NodeDraining
 	case known.down:

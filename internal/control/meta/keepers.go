@@ -16,6 +16,7 @@ import (
 // ChooseKeepers returns, in ascending order, the nodes that should keep the clock: one,
 // three or five, as the machines allow, and spread over the zones. A keeper stays
 // unless it is dead or draining, or another node would spread them better. They become five only if five machines are live.
+// Three become two while one's machine is silent and nothing can replace it, so that the others can reboot.
 func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.NodeID {
 	var candidates, staying, working, live []backend.NodeStatus
 	for _, node := range nodes {
@@ -47,7 +48,12 @@ func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.Nod
 	for _, node := range live {
 		holdsData[node.Machine] = holdsData[node.Machine] || node.Sensors > 0
 	}
-	for range backend.KeepersFor(machines) {
+	count := backend.KeepersFor(machines)
+	if count == 1 && len(current.Nodes()) == 2 && awaitsThirdMachine(nodes) {
+		count = 2
+	}
+	var silent []topology.NodeID
+	for range count {
 		best := slices.MinFunc(candidates, func(a, b backend.NodeStatus) int {
 			return cmp.Or(
 				trueLast(isGoing(a), isGoing(b)),
@@ -59,11 +65,22 @@ func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.Nod
 				cmp.Compare(a.ID, b.ID))
 		})
 		chosen = append(chosen, best.ID)
+		if best.MachineSilent {
+			silent = append(silent, best.ID)
+		}
 		inZone[best.Zone]++
 		candidates = slices.DeleteFunc(candidates, func(node backend.NodeStatus) bool { return node.Machine == best.Machine })
 	}
+	if count == 3 && len(silent) == 1 {
+		chosen = slices.DeleteFunc(chosen, func(id topology.NodeID) bool { return id == silent[0] })
+	}
 	slices.Sort(chosen)
 	return chosen
+}
+
+func awaitsThirdMachine(nodes []backend.NodeStatus) bool {
+	members := slices.DeleteFunc(slices.Clone(nodes), func(node backend.NodeStatus) bool { return node.State == backend.NodeRemoved })
+	return backend.SpreadMachines(members) >= 3
 }
 
 // answerTimeout bounds the call that shows whether a node is up, and allAnswersTimeout those of one choice.

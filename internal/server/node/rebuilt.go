@@ -82,7 +82,7 @@ func (n *Node) surveyRebuilt(ctx context.Context) error {
 		return err
 	}
 	for _, r := range ranges {
-		if n.isAwaitedBy(r.Range) || slices.ContainsFunc(r.Range.Replicas, func(m topology.Replica) bool {
+		if n.isAwaitedBy(r.Range) || n.isDueToJoin(view, r) || slices.ContainsFunc(r.Range.Replicas, func(m topology.Replica) bool {
 			return m.Role.Votes() && (displaced(m.Node) || m.Node == n.ID() && balance.Lacks(status, r.Range))
 		}) {
 			return fmt.Errorf("%w: range %d (%v) has yet to be rebuilt", errCatchingUp, r.Range.ID, r.Range.Span)
@@ -114,8 +114,25 @@ func (n *Node) surveyMissed(ctx context.Context) error {
 		if voters := votersOf(r.Range); slices.Contains(voters, n.ID()) && 2*len(r.Silent) >= len(voters) {
 			return errNoMajority(r.Range)
 		}
+		if n.isAwaitedBy(r.Range) || n.isDueToJoin(n.meta.View(), r) {
+			return fmt.Errorf("%w: range %d (%v) has yet to be rebuilt", errCatchingUp, r.Range.ID, r.Range.Span)
+		}
 	}
 	return n.awaitEntries(ctx, ranges)
+}
+
+// isDueToJoin reports whether a range has two voters, as after a demotion, and has yet to choose a third that this node could be.
+func (n *Node) isDueToJoin(view *meta.View, r backend.RangeStatus) bool {
+	if r.Leader == 0 || len(r.Range.Replicas) != backend.WantedVoters-1 {
+		return false
+	}
+	own, _ := view.Node(n.ID())
+	load := n.load(0)
+	return own.State == meta.Active && load.Fits(r.Range.ID, r.Bytes, r.Sensors) &&
+		!slices.ContainsFunc(r.Range.Replicas, func(m topology.Replica) bool {
+			other, _ := view.Node(m.Node)
+			return other.Machine == own.Machine
+		})
 }
 
 // awaitEntries gives this node's voters a moment to apply the entries that a survey found applied elsewhere.

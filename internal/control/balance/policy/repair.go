@@ -10,8 +10,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// repair keeps the wanted number of voters on separate machines that are staying. It never
-// drops a voter that it cannot replace, since a dead node may yet return.
+// repair keeps the wanted number of voters on separate machines that are staying. Only a
+// Demotion drops a voter that cannot be replaced, since a dead node may yet return.
 func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 	current, wanted := voters(r.Range), c.WantedVoters(r.ID)
 	claim := &Claim{Range: r.ID, Purpose: ForRepair, Weight: r.weight()}
