@@ -67,3 +67,28 @@ func TestStatusWarnsOfAZoneWithMostKeepers(t *testing.T) {
 		return nil
 	})
 }
+
+func TestStatusGivesTheCommandThatEndsAWait(t *testing.T) {
+	var keys string
+	cluster := nodetest.Start(t, 3, func(config *node.Config) { keys = config.KeysDir })
+	await := func(pattern string, args ...string) {
+		t.Helper()
+		cluster.Eventually(func(ctx context.Context) error {
+			output, err := exec.CommandContext(ctx, clitest.Program(t), args...).CombinedOutput()
+			if !regexp.MustCompile(pattern).Match(fmt.Append(output, err)) {
+				return fmt.Errorf("%v does not match %s: %s%w", args, pattern, output, err)
+			}
+			return nil
+		})
+	}
+	cluster.Crash(0, 1, 2)
+	cluster.Restart(1)
+	cluster.Restart(2)
+	status, vouch := []string{"status", "--url", cluster.SQLURL(1)}, []string{"vouch", "--keys", keys, "--peer", cluster.Node(1).Addresses().Peer}
+	await("3 +machine2 +waits for node 1 +shoal vouch 2 3", status...)
+	await("(?s)node 1 at .* does not answer.*node 9 is no member.*exit status 1", append(vouch, "1", "2", "9")...)
+	await(`(?s)"two" is not a node id.*exit status 1`, append(vouch, "two")...)
+	await("^Node 2 counts in full again.\nNode 3 counts in full again.\n<nil>$", append(vouch, "3", "2")...)
+	cluster.Await(1, "0", "SELECT count(*) FROM readings")
+	await("Nodes that cannot prove their disks current: none", status...)
+}

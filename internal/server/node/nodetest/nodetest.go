@@ -172,6 +172,19 @@ func (c *Cluster) Crash(slots ...int) {
 	}
 }
 
+// Kill ends the processes of some nodes at once. Their machines keep their disks and their memory.
+func (c *Cluster) Kill(slots ...int) {
+	for _, i := range slots {
+		c.SetFaults(i, fault.Plan{Isolate: true})
+	}
+	for _, i := range slots {
+		s := c.slots[i]
+		_ = s.node.Abort() // A test may leave a node with a failed disk.
+		s.node = nil
+		c.SetFaults(i, fault.Plan{})
+	}
+}
+
 // ListFiles lists a folder of a slot, with what is not synced.
 func (c *Cluster) ListFiles(i int, dir string) ([]string, error) { return c.slots[i].disk.List(dir) }
 
