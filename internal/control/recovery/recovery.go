@@ -46,8 +46,6 @@ const (
 	kindHeld
 	kindSetAside
 	kindGiveUp
-	kindVouchFor
-	kindVouch
 )
 
 const (

@@ -15,6 +15,12 @@ import (
 	"shoal/internal/values/topology"
 )
 
+// The recovery's own kinds are all taken.
+const (
+	kindVouchFor = transport.ReplicaKinds + 14 + iota
+	kindVouch
+)
+
 // Vouching is an operator's word that a node's disk was not rolled back before a life began.
 // Without a Life it only asks for the present one.
 type Vouching struct {
