@@ -11,7 +11,7 @@ import (
 func TestFormatsAreAsPinned(t *testing.T) {
 	var s service
 	wiretest.Pin(t,
-		wiretest.Constants(t, "kindOrder", "kindSweep"),
-		wiretest.Shapes(s.obey, s.list, s.serveHistory, step[bool]{}, revival{}, salvageOrder{}, sweep{}, segments.Revival{}, segment.Ref{}),
+		wiretest.Constants(t, "kindOrder", "kindSweep", "kindVouchFor"),
+		wiretest.Shapes(s.obey, s.list, s.serveHistory, step[bool]{}, revival{}, salvageOrder{}, sweep{}, segments.Revival{}, segment.Ref{}, Vouching{}),
 	)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -109,8 +110,8 @@ func TestARestoreOfEveryNodeShutsOutThoseThatJoinedLater(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. To the lost nodes, the survivor is only down.
-func TestALostMajorityThatMeetsNoRecoveredNodeTakesNoWrites(t *testing.T) {
+// To the lost nodes, the survivor is only down.
+func TestALostMajorityThatRebootsAndMeetsNoRecoveredNodeTakesNoWrites(t *testing.T) {
 	c := start(t, 3)
 	// Nodes that were only isolated could still hear of the recovery in a handshake.
 	c.Crash(0, 1)
@@ -118,14 +119,11 @@ func TestALostMajorityThatMeetsNoRecoveredNodeTakesNoWrites(t *testing.T) {
 	c.Crash(2)
 	c.Restart(0)
 	c.Restart(1)
-	c.Eventually(func(ctx context.Context) (err error) {
-		if c.Node(0).Err() == nil {
-			_, err = c.Connect(0).Exec(ctx, insertOrder)
+	// That is longer than a timeout would be.
+	for end := time.Now().Add(15 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if _, err := c.Connect(0).Exec(t.Context(), insertOrder); err == nil {
+			t.Fatal("the lost nodes have acknowledged a write")
 		}
-		return err
-	})
-	if c.Node(0).Err() == nil {
-		t.Skip("expected to fail: the lost nodes have acknowledged a write")
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	c.Await(0, "waits for node 3", "SELECT problem FROM shoal.nodes WHERE node_id = 1")
 }

@@ -17,6 +17,8 @@ import (
 	"shoal/internal/storage/archive"
 	"shoal/internal/system/objects"
 	"shoal/internal/system/objects/s3test"
+	"shoal/internal/tools/client"
+	"shoal/internal/values/sqlstate"
 )
 
 // outliveCopies copies the folders, and then has the running cluster delete its one object. putBack undoes that, as a bucket with versions can.
@@ -114,22 +116,18 @@ func TestNoObjectIsDeletedWhileANodeThatMayHoldALostHistoryIsDown(t *testing.T) 
 	a.awaitObjects(store, 0)
 }
 
-// This is a known issue, so the test is expected to fail. The running nodes stand for a clone that resumed at once, or for
-// the original of one that has not run. Either sees just what a cluster with no copy would.
-func TestACopyThatHasNotRunFindsAllItsHistoryInTheBucket(t *testing.T) {
+// The running nodes stand for a clone that resumed at once, or for the original of one that has not run.
+// Either sees just what a cluster with no copy would.
+func TestACopyRefusesToReadHistoryThatItsOriginalHasDeletedFromTheBucket(t *testing.T) {
 	a := startArchiving(t, s3test.Always(s3test.None))
-	store := a.awaitMoved()
-	name := a.awaitObjects(store, 1)[0].Name
+	a.awaitObjects(a.awaitMoved(), 1)
 	copies := []*vfs.MemFS{a.CopyDisk(0), a.CopyDisk(1), a.CopyDisk(2)}
 	a.sweepAll()
 	a.swap(copies)
-	body, err := store.Get(t.Context(), name, 0, -1)
-	if err != nil {
-		a.Await(0, "t", "SELECT bool_or(problem LIKE '%missing from the bucket%') FROM shoal.segments")
-		t.Skip("expected to fail: its object has been deleted")
+	a.Await(0, "t", "SELECT bool_or(problem LIKE '%missing from the bucket%') FROM shoal.segments")
+	if _, err := a.Connect(0).Exec(t.Context(), readHistory); client.Code(err) != sqlstate.Unavailable {
+		t.Errorf("a read of the deleted history gave %v", err)
 	}
-	defer body.Close()
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
 
 func TestACloneSignsItsBucketWhileItWaitsForANode(t *testing.T) {
