@@ -100,6 +100,7 @@ func TestANodeWhoseDiskHasFailedIsNotTakenToHoldNothing(t *testing.T) {
 	})
 	c.Crash(1)
 	c.Restart(1)
+	c.Vouch(1)
 	c.expectCount(0, "work_orders", 1)
 }
 

@@ -54,9 +54,6 @@ func (n *Node) start(ctx context.Context) error {
 		return err
 	}
 	n.log, n.isNew = n.log.With("node", n.ID()), isNew
-	if err := n.openLife(isNew); err != nil {
-		return err
-	}
 	if err := n.startMembership(isNew); err != nil {
 		return err
 	}
@@ -136,6 +133,9 @@ func (n *Node) claimResources() (err error) {
 
 // startMembership starts the parts that know who is in the cluster, and what time it is.
 func (n *Node) startMembership(isNew bool) (err error) {
+	if err := n.openLife(isNew); err != nil {
+		return err
+	}
 	network := transport.Config{
 		Identity: transport.Identity{Cluster: n.identity.Cluster, Node: n.ID(), Address: n.peerPort.advertised},
 		TLS:      n.keys.PeerTLS(),
