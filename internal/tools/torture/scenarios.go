@@ -31,6 +31,7 @@ const (
 func scenarios() []scenario {
 	return []scenario{
 		{name: "kill-all", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).killOneThenAll},
+		{name: "reboots", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).reboot},
 		{name: "lost-majority", nodes: 6, prepare: (*arena).cutPlants, script: (*lap).loseOneRange},
 		{name: "old-disk", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).restoreOldDisk},
 		// Told to trust its files, a node with no anchor cannot tell the copy from a machine that was rolled back.
@@ -194,7 +195,7 @@ func (l *lap) forget(ctx context.Context, witnessed bool) error {
 	}
 	reconnect()
 	b.start()
-	// For 10 s any restarted replica waits for A, whatever it knows of its disk.
+	// No timeout ends the wait for A.
 	for _, pause := range []time.Duration{2 * time.Second, 10 * time.Second} {
 		wait.Sleep(ctx, pause)
 		l.expectRefusals(ctx, c, firstPlant)

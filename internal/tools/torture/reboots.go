@@ -1,0 +1,70 @@
+package torture
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	server "shoal/internal/server/node"
+	"shoal/internal/system/wait"
+)
+
+// powerOff is kill for machines that also lose their shared memory.
+func powerOff(nodes ...*node) {
+	kill(nodes...)
+	for _, n := range nodes {
+		n.must(server.LoseMemory(n.dir()))
+	}
+}
+
+// reboot expects service with no operator while the machines reboot in turn, and once all have returned from a power cut.
+// After one from which a machine does not return, it expects refusals until the operator has done what they say.
+func (l *lap) reboot(ctx context.Context) error {
+	for _, n := range l.nodes {
+		if err := l.step(ctx, fmt.Sprint("power off ", n), func() { powerOff(n) }); err != nil {
+			return err
+		}
+		// The next goes as soon as this one is ready.
+		n.start()
+		if err := n.awaitReady(ctx, recoveryTime); err != nil {
+			return fmt.Errorf("%v was not ready after its reboot: %w", n, err)
+		}
+	}
+	order := l.random.Perm(len(l.nodes))
+	first, second, third := l.nodes[order[0]], l.nodes[order[1]], l.nodes[order[2]]
+	err := l.step(ctx, "power off all, and start all", func() {
+		powerOff(l.nodes...)
+		all(first.start, second.start, third.start)()
+	})
+	if err != nil {
+		return err
+	}
+	l.logf("power off all, and start %v and %v", first, second)
+	powerOff(l.nodes...)
+	all(first.start, second.start)()
+	return l.vouchAsTold(ctx, first, second, third)
+}
+
+func (l *lap) vouchAsTold(ctx context.Context, first, second, missing *node) error {
+	vouch := fmt.Sprint("vouch ", min(first.id(), second.id()), " ", max(first.id(), second.id()))
+	advice := fmt.Sprintf("bring back node %d, or if you know that none was, run: shoal %s", missing.id(), vouch)
+	err := eventually(ctx, "be told how to end the wait", func() error {
+		if err := l.read(ctx, first, lookAt(firstPlant)); err == nil {
+			l.violated("%v answered, though it cannot know that it was not rolled back", first)
+		} else if !strings.Contains(err.Error(), advice) {
+			return err
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// No timeout ends the wait.
+	wait.Sleep(ctx, 12*time.Second)
+	l.expectRefusals(ctx, first, firstPlant)
+	l.expectRefusals(ctx, second, thirdPlant)
+	return l.step(ctx, vouch, func() {
+		first.must(l.command(ctx, append(strings.Fields(vouch), "--cluster", l.dir)...))
+	})
+}
