@@ -90,6 +90,7 @@ func TestNoObjectIsDeletedWhileANodeThatMayHoldALostHistoryIsDown(t *testing.T) 
 	a.Crash(0, 1, 2)
 	a.Restart(0)
 	a.Restart(1)
+	a.Vouch(0, 1)
 	a.deleteAll()
 	a.Await(0, "t", someUnclaimed)
 	a.Await(0, "", "SELECT shoal.claim_archive()")
@@ -140,6 +141,7 @@ func TestACloneSignsItsBucketWhileItWaitsForANode(t *testing.T) {
 	}
 	a.Restart(0)
 	a.Restart(1)
+	a.Vouch(0, 1)
 	a.Eventually(func(ctx context.Context) error {
 		listed, err := store.List(ctx, "")
 		for _, object := range listed {

@@ -141,6 +141,7 @@ func TestAReplicaThatHasDivergedKeepsItsSegments(t *testing.T) {
 	c.RollBackVolume(1, old)
 	c.Restart(1)
 	c.Restart(2)
+	c.Vouch(1, 2)
 	c.Add()
 	c.Await(1, "0", "SELECT count(*) FROM shoal.ranges WHERE 1 = ANY (voters)")
 	c.AwaitReplication()

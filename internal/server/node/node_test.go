@@ -64,7 +64,7 @@ func TestMajorityRestartsWithNoOperator(t *testing.T) {
 		t.Fatal(err)
 	}
 	write(t, c, 2, 1)
-	c.Crash(0, 1, 2)
+	c.Kill(0, 1, 2)
 	c.Restart(1)
 	// A node that lacked the CPU for part of its wait has no evidence yet. The simulation checks the first answer.
 	c.Eventually(func(ctx context.Context) error {
