@@ -49,23 +49,6 @@ func HeldElsewhere(ctx context.Context, network *transport.Transport, client *me
 	return own, err
 }
 
-// HasOneHistory reports whether every member is live, and none has a replica that has stopped with a history of its own.
-func (b *Balancer) HasOneHistory(ctx context.Context) bool {
-	var members [][]topology.NodeID
-	for _, m := range b.Members() {
-		if m.State == backend.NodeRemoved {
-			continue
-		} else if !m.IsUp() {
-			return false
-		}
-		members = append(members, []topology.NodeID{m.ID})
-	}
-	answers := askGroups[holdings](ctx, b, kindSurvey, true, members).Replies
-	return len(answers) == len(members) && !slices.ContainsFunc(answers, func(held holdings) bool {
-		return slices.ContainsFunc(held.Sightings, func(seen sighting) bool { return slices.Contains(seen.Status.Diverged, held.Node) })
-	})
-}
-
 // isHeld reports whether a majority of a range's voters, and at least two, are whole and have applied the log
 // that its leader had before. Every committed entry is in that log.
 func isHeld(r backend.RangeStatus, before, after map[topology.NodeID]holdings) bool {

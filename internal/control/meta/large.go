@@ -21,13 +21,10 @@ const (
 )
 
 // appliedLately reports whether a command's outcome is remembered, and is far from being forgotten.
-func (s *state) appliedLately(id uint64) bool { return s.remembers(id, rememberedCommands/8) }
-
-// remembers reports whether a command is among the last so many.
-func (s *state) remembers(id uint64, last int) bool {
+func (s *state) appliedLately(id uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.ContainsFunc(keepLast(s.outcomes, last), func(o outcome) bool { return o.Command == id })
+	return slices.ContainsFunc(keepLast(s.outcomes, rememberedCommands/8), func(o outcome) bool { return o.Command == id })
 }
 
 // forLargeChange returns a context that ends after largeChangeTimeout, or once no replica

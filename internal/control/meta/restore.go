@@ -15,7 +15,7 @@ import (
 // When a majority is gone for good, nobody knows how far its counters had got. They
 // start again beyond anything that it can have reached.
 const (
-	rangeIDLeap, revisionLeap, epochLeap = 1 << 20, catalog.VersionLeap, 1 << 20
+	rangeIDLeap, revisionLeap, epochLeap = 1 << 20, 1 << 20, 1 << 20
 	// tableIDLeap is smaller, since storage keeps the high bits of an id for itself.
 	tableIDLeap = 1 << 16
 	// stampLeap is 35 years of ticks.

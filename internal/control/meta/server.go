@@ -3,11 +3,9 @@ package meta
 import (
 	"context"
 	"errors"
-	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/network/transport"
-	"shoal/internal/replication/replica"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -26,10 +24,8 @@ var ErrRefused = errors.New("the meta range did not take the command")
 
 // Log is this node's way into the meta range's Raft group.
 type Log interface {
-	// Append commits and applies a command in the given term, and returns its result.
-	Append(ctx context.Context, term uint64, command []byte) ([]byte, error)
-	// Tenure fails unless this node leads the range.
-	Tenure(ctx context.Context) (replica.Tenure, error)
+	// Append commits and applies a command, and returns its result.
+	Append(ctx context.Context, command []byte) ([]byte, error)
 	// Diverged reports whether the local replica has stopped with a history of its own.
 	Diverged(ctx context.Context) bool
 	// Leader returns the node that the local replica takes to lead, or 0.
@@ -64,11 +60,10 @@ type reply struct {
 	Catalog []byte
 }
 
-// Serve makes the node answer its peers' Clients. wall is the machine's time.
-func Serve(client *Client, store *Store, log Log, wall func() time.Time) *Leader {
-	leader := &Leader{client: client, store: store, log: log, wall: wall}
+// Serve makes the node answer its peers' Clients.
+func Serve(client *Client, store *Store, log Log) {
 	transport.ServeValues(client.transport, kindAsk, func(ctx context.Context, r request) (reply, error) {
-		answer, err := answerRequest(ctx, store.current.Load(), leader, r)
+		answer, err := answerRequest(ctx, store.current.Load(), log, r)
 		if err == nil && r.CatalogVersion != 0 {
 			answer.Catalog, err = client.encodeRecent(r.CatalogVersion)
 		}
@@ -80,12 +75,11 @@ func Serve(client *Client, store *Store, log Log, wall func() time.Time) *Leader
 		return reply{View: client.View().since(r.Revision)}, err
 	})
 	transport.ServeValues(client.transport, kindJoin, client.admit)
-	return leader
 }
 
-func answerRequest(ctx context.Context, local *state, leader *Leader, r request) (reply, error) {
+func answerRequest(ctx context.Context, local *state, log Log, r request) (reply, error) {
 	switch {
-	case local == nil || leader.log.Diverged(ctx):
+	case local == nil || log.Diverged(ctx):
 		return reply{Declined: true}, nil
 	case r.Command != nil:
 		c, err := decodeCommand(r.Command)
@@ -96,14 +90,14 @@ func answerRequest(ctx context.Context, local *state, leader *Leader, r request)
 			// Its id is enough to get the outcome. The whole could be as slow as the try that was given up.
 			r.Command = encodeCommand(command{ID: c.ID})
 		}
-		result, err := leader.append(ctx, r.Command)
+		result, err := log.Append(ctx, r.Command)
 		if errors.Is(err, ErrRefused) {
 			return reply{Declined: true}, nil
 		}
 		return reply{Outcome: result}, err
 	case r.Events && r.Log == backend.AuditedChanges:
 		// Once it has applied a command of its own, the replica has every entry that was stored before.
-		_, err := leader.append(ctx, encodeCommand(command{}))
+		_, err := log.Append(ctx, encodeCommand(command{}))
 		if errors.Is(err, ErrRefused) {
 			return reply{Declined: true}, nil
 		}

@@ -6,12 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
-
-	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/control/recovery"
 	"shoal/internal/network/transport"
@@ -20,59 +17,99 @@ import (
 	"shoal/internal/values/topology"
 )
 
-func TestALostCatalogIsUsedOnlyOnceItIsChosen(t *testing.T) {
-	t.Parallel()
-	c := nodetest.Start(t, 3, func(config *node.Config) { config.DeadAfter = 3 * time.Second })
-	run := func(slot int, statement string) {
-		c.Eventually(func(ctx context.Context) error {
-			connection, err := pgx.Connect(ctx, c.SQLURL(slot))
-			if err != nil {
-				return err
-			}
-			defer connection.Close(ctx)
-			_, err = connection.Exec(ctx, statement)
-			return err
-		})
-	}
-	create := func(slot int, table string) {
-		run(slot, "CREATE TABLE IF NOT EXISTS "+table+" (name text PRIMARY KEY)")
-		run(slot, fmt.Sprintf("INSERT INTO %s VALUES ('%[1]s') ON CONFLICT DO NOTHING", table))
-	}
+// rollBackAfter has the third node miss what act does, and then rolls the second back to before it. All others stay down.
+func rollBackAfter(c *nodetest.Cluster, act func() (others []int)) {
 	c.Crash(2)
 	old := c.CopyDisk(1)
-	create(0, "pumps")
-	for i := range 20 {
-		run(0, fmt.Sprintf("CREATE OR REPLACE VIEW v%d AS SELECT 1", i))
-	}
-	c.Crash(0, 1)
+	c.Crash(append(act(), 0, 1)...)
 	c.RollBackVolume(1, old)
 	c.Restart(1)
 	c.Restart(2)
-	create(1, "wages")
+}
+
+func addOrder(c *nodetest.Cluster, slot, id int) {
+	c.Await(slot, "", fmt.Sprintf("INSERT INTO work_orders (plant, line, device, id) VALUES ('p', 'l', 'd', %d) ON CONFLICT DO NOTHING", id))
+}
+
+func operatorsNetwork(t *testing.T, c *nodetest.Cluster) *transport.Transport {
+	network := transport.New(transport.Config{TLS: c.Keys.PeerTLS(), Logger: slog.New(slog.DiscardHandler)})
+	t.Cleanup(network.Close)
+	return network
+}
+
+func TestARollbackGivesNoTwoNodesOrTablesOneID(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3)
+	var earlier int
+	var id topology.NodeID
+	rollBackAfter(c, func() []int {
+		earlier = c.Add()
+		id = c.Node(earlier).ID()
+		c.Await(0, "", "CREATE TABLE IF NOT EXISTS pumps (name text PRIMARY KEY)")
+		c.Await(0, "", "INSERT INTO pumps VALUES ('pumps') ON CONFLICT DO NOTHING")
+		return []int{earlier}
+	})
+	// Release 0.5.0 went on after 10 s.
+	ctx, cancel := context.WithTimeout(t.Context(), 13*time.Second)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if c.Node(1).Ready(ctx) == nil || c.Node(2).Ready(ctx) == nil {
+			t.Fatal("the meta range has gone on without its newest entries")
+		}
+	}
+	c.Restart(0)
+	later := c.Add()
+	if c.Node(later).ID() == id {
+		t.Fatalf("id %d has been given out again", id)
+	}
+	c.Restart(earlier)
+	c.Await(later, "", "CREATE TABLE IF NOT EXISTS wages (name text PRIMARY KEY)")
+	for _, slot := range []int{2, earlier} {
+		c.Await(slot, "pumps", "SELECT string_agg(name, ',') FROM (TABLE pumps UNION ALL TABLE wages) both_tables")
+	}
+}
+
+func TestARecoveryEndsTheWaitForALostNode(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3)
+	addOrder(c, 0, 1)
+	c.Crash(0, 1, 2)
+	c.Restart(1)
+	c.Restart(2)
+	plan, err := recovery.Send(t.Context(), operatorsNetwork(t, c), c.Node(1).Addresses().Peer, recovery.Order{Lost: []topology.NodeID{1}, Apply: true})
+	if err != nil || plan.Failure != "" || plan.Revive != nil {
+		t.Fatalf("got %+v, %v", plan, err)
+	}
+	addOrder(c, 1, 2)
+	c.Await(2, "2", "SELECT count(*) FROM work_orders")
+}
+
+func TestAFalseVouchStopsTheHolderOfTheLostWritesUntilAHistoryIsChosen(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3, nodetest.Unfinalized, func(config *node.Config) { config.DeadAfter = 3 * time.Second })
+	rollBackAfter(c, func() []int {
+		addOrder(c, 0, 1)
+		return nil
+	})
+	c.Vouch(1, 2)
+	addOrder(c, 1, 2)
 	added := c.Add()
 	c.AwaitReplication()
-
 	c.Restart(0)
-	for _, slot := range []int{0, 2} {
-		run(slot, "TABLE wages")
-		c.Await(slot, "wages", "SELECT name FROM wages")
-		c.Eventually(func(ctx context.Context) error {
-			_, err := c.Connect(slot).Exec(ctx, "DELETE FROM pumps")
-			if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == pgerrcode.UndefinedTable {
-				return nil
-			}
-			return fmt.Errorf("a table of the lost history gave %w", err)
-		})
-	}
-
-	network := transport.New(transport.Config{TLS: c.Keys.PeerTLS(), Logger: slog.New(slog.DiscardHandler)})
-	defer network.Close()
+	network := operatorsNetwork(t, c)
 	c.Eventually(func(ctx context.Context) error {
 		copies, err := recovery.CopiesAt(ctx, network, c.Node(0).Addresses().Peer)
-		for _, id := range []topology.RangeID{topology.MetaRange, topology.GlobalRange} {
-			if !slices.ContainsFunc(copies, func(c recovery.Copy) bool { return c.Range.ID == id && c.Diverged }) {
-				err = errors.Join(err, fmt.Errorf("the replica of range %d has not stopped", id))
-			}
+		if !slices.ContainsFunc(copies, func(c recovery.Copy) bool { return c.Range.ID == topology.FirstDeviceRange && c.Diverged }) {
+			err = errors.Join(err, errors.New("the holder has not stopped"))
+		}
+		return err
+	})
+	c.Eventually(func(ctx context.Context) error {
+		_, err := c.Connect(2).Exec(ctx, "SELECT shoal.finalize_upgrade()")
+		if err == nil {
+			t.Fatal("the upgrade was finalized")
+		} else if strings.Contains(err.Error(), "has two histories") {
+			return nil
 		}
 		return err
 	})
@@ -81,28 +118,20 @@ func TestALostCatalogIsUsedOnlyOnceItIsChosen(t *testing.T) {
 	if err != nil || plan.Failure != "" || plan.Gone != nil {
 		t.Fatalf("choosing the first history: %+v, %v", plan, err)
 	}
-	c.Await(0, "pumps", "SELECT name FROM pumps")
+	c.Await(0, "1", "SELECT sum(id) FROM work_orders")
+	c.Finalize(0)
 }
 
-// joinInTwoHistories returns the slots of a node that joined in a lost history, and is down, and of one that has joined since.
-func joinInTwoHistories(c *nodetest.Cluster) (lost, later int, sameID bool) {
-	c.Crash(2)
-	old := c.CopyDisk(1)
-	lost = c.Add()
-	id := c.Node(lost).ID()
-	c.Crash(0, 1, lost)
-	c.RollBackVolume(1, old)
-	c.Restart(1)
-	c.Restart(2)
-	later = c.Add()
-	return lost, later, c.Node(later).ID() == id
-}
-
-func TestANodeOfALostHistoryStopsIfAnotherHasItsID(t *testing.T) {
+func TestAfterAFalseVouchANodeStopsIfAnotherHasItsID(t *testing.T) {
 	t.Parallel()
 	c := nodetest.Start(t, 3)
-	lost, later, _ := joinInTwoHistories(c)
-	c.Restart(0)
+	var lost int
+	rollBackAfter(c, func() []int {
+		lost = c.Add()
+		return []int{lost}
+	})
+	c.Vouch(1, 2)
+	later := c.Add()
 	c.Restart(lost)
 	c.Eventually(func(context.Context) error {
 		if err := c.Node(lost).Err(); !errors.Is(err, node.ErrIDTaken) {
@@ -110,19 +139,10 @@ func TestANodeOfALostHistoryStopsIfAnotherHasItsID(t *testing.T) {
 		}
 		return nil
 	})
-	for _, slot := range []int{0, later} {
+	for _, slot := range []int{2, later} {
 		c.Await(slot, c.Node(later).Addresses().Peer, "SELECT peer_address FROM shoal.nodes ORDER BY node_id DESC LIMIT 1")
 	}
 	if err := c.Node(later).Err(); err != nil {
 		t.Fatal(err)
 	}
-}
-
-// This is a known issue, so the test is expected to fail. A leap skips no node ids, so the earlier node stops, and no recovery can use its data.
-func TestTwoHistoriesGiveNoTwoNodesOneID(t *testing.T) {
-	t.Parallel()
-	if _, _, sameID := joinInTwoHistories(nodetest.Start(t, 3)); sameID {
-		t.Skip("expected to fail: the id has been given out again")
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

@@ -178,6 +178,15 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 	if plan.MetaGone {
 		return plan, sqlstate.Errorf(sqlstate.Unavailable, "no replica of the meta range survives; restore a backup into a new cluster")
 	}
+	if vouched, err := s.endWaits(ctx, order.Lost, found.copies); err != nil {
+		return plan, err
+	} else if vouched {
+		// The clock's keepers may have been waiting too.
+		if found, err = s.survey(ctx, order.Lost); err != nil {
+			return plan, err
+		}
+		plan = makePlan(order.Lost, found)
+	}
 	done := Plan{Gone: plan.Gone}
 	s.lastSurveyed = topology.NodeID(len(found.view.Nodes))
 	if err := s.apply(ctx, found, plan, &done); err != nil {

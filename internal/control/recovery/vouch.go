@@ -11,6 +11,7 @@ import (
 	"shoal/internal/network/transport"
 	"shoal/internal/replication/replica"
 	"shoal/internal/system/life"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -106,4 +107,24 @@ func (v voucher) describe(ctx context.Context) (Vouching, error) {
 		own.Suspect, own.OutOfDate = own.Suspect || r.Suspect, own.OutOfDate || r.Lost
 	}
 	return own, err
+}
+
+// endWaits vouches for the suspects of ranges that keep a majority, since those would wait for the lost nodes for ever. They wait
+// only if no majority is without any of them, so that gives up only what the lost nodes alone held.
+func (s service) endWaits(ctx context.Context, lost []topology.NodeID, copies []Copy) (vouched bool, _ error) {
+	v, survives := voucher{transport: s.transport, meta: s.meta}, func(node topology.NodeID) bool { return !slices.Contains(lost, node) }
+	var words []Vouching
+	for _, c := range copies {
+		hasLost := slices.ContainsFunc(c.Range.Replicas, func(m topology.Replica) bool { return m.Role.Votes() && !survives(m.Node) })
+		if word := (Vouching{Node: c.Node}); hasLost && c.Range.HasMajority(survives) && !slices.Contains(words, word) {
+			words = append(words, word)
+		}
+	}
+	words, err := v.passOn(ctx, words)
+	if words = slices.DeleteFunc(words, func(word Vouching) bool { return !word.Suspect }); err != nil || len(words) == 0 {
+		return false, err
+	}
+	_, err = v.passOn(ctx, words)
+	wait.Sleep(ctx, passPause)
+	return true, err
 }

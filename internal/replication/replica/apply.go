@@ -138,8 +138,11 @@ func (r *replica) applyWrites(entries []writesEntry, touchesData bool) {
 // finishWrites answers an entry's proposals, if this node made it.
 func (r *replica) finishWrites(e *writesEntry) {
 	r.passEntry(e.index, e.term)
-	if e.kind == commandOpen {
+	switch e.kind {
+	case commandOpen:
 		r.state.opened = e.term
+	case commandLives:
+		r.applyLives(e.lives)
 	}
 	pending := r.writes.takePending(e.sequence)
 	if r.state.frozen {

@@ -21,8 +21,8 @@ import (
 
 // cluster runs Hosts on one goroutine, with simulated time, network and disks.
 type cluster struct {
-	// wallBehind is how far all wall clocks have been put back.
-	wallBehind time.Duration
+	// unfinalized keeps the nodes at cluster version 6.
+	unfinalized bool
 
 	t       testing.TB
 	random  *rand.Rand
@@ -70,7 +70,12 @@ type testNode struct {
 	anchorDisk *vfs.MemFS
 	verdicts   []Epoch
 	shared     SharedMemory
+	// lives counts those that have ended.
+	lives Life
 }
+
+func (n *testNode) Current() Life { return Life(n.id)<<32 | n.lives }
+func (n *testNode) Renew(string)  { n.lives++ }
 
 type testDisk struct {
 	fs    *vfs.MemFS
@@ -205,8 +210,20 @@ func (p *process) send(to topology.NodeID, frame []byte, link *thinLink) {
 
 // newCluster starts nodes, and gives every range voters on the first ones.
 func newCluster(t testing.TB, seed uint64, nodes, voters int) *cluster {
+	return foundCluster(t, seed, nodes, voters, false)
+}
+
+// inBothVersions runs a test at cluster versions 6 and 7.
+func inBothVersions(t *testing.T, seed uint64, nodes, voters int, test func(*cluster)) {
+	for _, unfinalized := range []bool{true, false} {
+		t.Run(fmt.Sprint("unfinalized ", unfinalized), func(t *testing.T) { test(foundCluster(t, seed, nodes, voters, unfinalized)) })
+	}
+}
+
+func foundCluster(t testing.TB, seed uint64, nodes, voters int, unfinalized bool) *cluster {
 	c := &cluster{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, nextRange: 10,
+		unfinalized: unfinalized,
+		t:           t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, nextRange: 10,
 		cut: map[[2]topology.NodeID]bool{}, directory: map[topology.RangeID]*topology.Range{},
 		tuning: Tuning{CheckpointAge: 2 * time.Second, CheckpointBytes: 64 << 10, SegmentBytes: 8 << 10, RetainBytes: 1 << 20, HistoryBytesPerSecond: 1 << 10},
 	}
@@ -283,8 +300,8 @@ func (c *cluster) start(id topology.NodeID) {
 	inode := n.inode
 	host, err := Open(Config{
 		Node: id, Store: n.store, FS: n.fs, Dir: "/log", Bootstrap: id == 1 && len(c.directory) == 0, Shared: n.shared, TrustFiles: n.trustFiles,
-		Anchors:   c.openAnchors(n),
-		Wall:      func() time.Time { return time.Unix(1_800_000_000, 0).Add(c.now - c.wallBehind) },
+		Anchors: c.openAnchors(n),
+		Lives:   n, Finalized: !c.unfinalized,
 		Identify:  func(string) (wal.FileIdentity, error) { return wal.FileIdentity{Inode: inode}, nil },
 		Scheduler: n.process, Network: n.process, Clock: &c.keepers, Seed: c.random.Uint64(), Tuning: c.tuning,
 		OnVerdict: func(epoch Epoch) { n.verdicts = append(n.verdicts, epoch) },
@@ -308,10 +325,23 @@ func (c *cluster) image(id topology.NodeID) testDisk {
 
 // crash cuts a node's power. Its peers notice only the silence.
 func (c *cluster) crash(id topology.NodeID) {
+	c.kill(id)
+	c.node(id).lives++
+}
+
+// kill loses as much of the disk as crash does, but not the node's life.
+func (c *cluster) kill(id topology.NodeID) {
 	n := c.node(id)
 	n.host, n.process, n.testDisk = nil, nil, c.image(id)
 	if n.anchorDisk != nil {
 		n.anchorDisk = n.anchorDisk.CrashClone(vfs.CrashCloneCfg{})
+	}
+}
+
+// vouch gives an operator's word for some nodes.
+func (c *cluster) vouch(ids ...topology.NodeID) {
+	for _, id := range ids {
+		c.node(id).host.StartVouch(c.node(id).Current(), func(bool) {})
 	}
 }
 

@@ -27,6 +27,7 @@ const (
 
 	commandPostpone commandKind = 32
 	commandOpen     commandKind = 33
+	commandLives    commandKind = 64
 )
 
 // kindOf returns 0 for a new leader's empty entry.
@@ -61,6 +62,8 @@ type command struct {
 	after     uint64
 	above     topology.Stamp
 	uncertain Uncertain
+
+	lives []memberLife
 
 	// generation is what the range's must be for the command to take effect.
 	generation uint64
@@ -99,6 +102,13 @@ func (c *command) append(dst []byte) []byte {
 	if c.kind.postpones() {
 		return c.uncertain.Append(wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, c.after), c.above), c.close))
 	}
+	if c.kind == commandLives {
+		dst = wire.AppendUint(dst, len(c.lives))
+		for _, named := range c.lives {
+			dst = wire.AppendFixed(wire.AppendUint(dst, named.id), uint64(named.life))
+		}
+		return dst
+	}
 	dst = c.members.append(wire.AppendUint(dst, c.generation))
 	dst = wire.AppendUint(wire.AppendUint(dst, c.right.id), c.right.generation)
 	dst = wire.AppendUint(wire.AppendBool(dst, c.manual), len(c.cuts))
@@ -122,6 +132,13 @@ func decodeCommand(entry *raftpb.Entry) (command, error) {
 	c := command{kind: commandKind(in.Byte()), sequence: in.Uint()}
 	if c.kind.postpones() {
 		c.after, c.above, c.close, c.uncertain = in.Uint(), topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), ReadUncertain(&in)
+		return c, in.End()
+	}
+	if c.kind == commandLives {
+		c.lives = make([]memberLife, in.Count())
+		for i := range c.lives {
+			c.lives[i] = memberLife{topology.ReplicaID(in.Uint()), Life(in.Fixed())}
+		}
 		return c, in.End()
 	}
 	if c.kind > commandThaw {

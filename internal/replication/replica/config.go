@@ -43,8 +43,6 @@ type Config struct {
 	Scheduler Scheduler
 	Network   Network
 	Clock     Clock
-	// Wall, which may be nil, is the machine's time. It decides only which of two histories goes on.
-	Wall func() time.Time
 	// Cores is how many the node may use.
 	Cores int
 	// Seed must differ at every start.

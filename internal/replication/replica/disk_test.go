@@ -25,8 +25,7 @@ func (c *cluster) restore(id topology.NodeID, image testDisk, copied bool) {
 
 func (c *cluster) mustHaveNoLeader(id topology.RangeID) {
 	c.t.Helper()
-	// Until rejoinWait is over, no restarted replica elects anybody while a voter is silent.
-	if c.reaches(rejoinWait+10*time.Second, func() bool { return c.leader(id) != 0 }) {
+	if c.reaches(20*time.Second, func() bool { return c.leader(id) != 0 }) {
 		c.t.Fatalf("node %d became leader\n%s", c.leader(id), c)
 	}
 }
@@ -38,7 +37,7 @@ func TestNothingIsAcknowledgedBeforeItIsSynced(t *testing.T) {
 	}
 	c.mustWrite(devices, testKey(1))
 	for _, n := range c.nodes {
-		c.crash(n.id)
+		c.kill(n.id)
 	}
 	c.start(2)
 	c.start(3)
@@ -348,7 +347,7 @@ func TestARecoveredRangeRefusesTheSnapshotsThatItsSurvivorMissed(t *testing.T) {
 	readAt := c.clock()
 	c.crashAll()
 	c.start(3)
-	c.run(rejoinWait)
+	c.run(10 * time.Second)
 	c.must(c.changeAt(3, devices, Recover{Answered: c.clock()}))
 	c.mustWrite(devices, testKey(2))
 	if !c.canRead(3, testKey(1)) {

@@ -28,6 +28,8 @@
 //     has closed T, by its log or by a mark, holds every write to its span that any replica will show at T.
 //   - No replica applies a write at or below a stamp that it has closed.
 //   - No vote or acknowledgement leaves a node before the log has synced it.
+//   - A voter that cannot prove its disk current is suspect until it applies a committed entry that names its node's life.
+//     No election, commit or mark counts without a quorum (quorum.go, suspects.go).
 //   - A replica that lacks history helps to commit nothing. So the newest committed
 //     entry is always on a majority that holds everything, and whoever else needs a
 //     snapshot can give up what it has.

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"shoal/internal/values/topology"
 )
@@ -38,6 +40,10 @@ type elector struct {
 	votedAt time.Duration
 	// countedBy is when a vote that was slow to sync will have been counted. No new election is supported before.
 	countedBy time.Duration
+	// votes holds those that the replica has been granted in its newest ballots.
+	votes []vote
+	// forgetful lists the members that have said, since it last campaigned or followed, that they have forgotten their replicas.
+	forgetful []topology.ReplicaID
 }
 
 // setLeader follows the Raft group's view of who leads.
@@ -70,7 +76,7 @@ func (r *replica) setLeader(leader topology.NodeID) {
 	case leader == 0 && hadLiveLeader:
 		r.election.awaitLeader()
 	case leader != 0:
-		r.election.auditAt, r.election.ledAt = h.now+auditInterval, h.now
+		r.election.auditAt, r.election.ledAt, r.election.forgetful = h.now+auditInterval, h.now, nil
 		if r.readers.unmet() {
 			r.readers.reportDemand()
 		}
@@ -165,6 +171,8 @@ func (e *elector) campaign() {
 	e.campaignAt = h.now + delay/2 + h.jitter(delay)
 	e.campaigns, e.campaignedAt = e.campaigns+1, h.now
 	if r.role().Votes() && r.maySupport(r.log.end()) {
+		e.votes = slices.DeleteFunc(e.votes, func(v vote) bool { return v.GetType() == raftpb.MsgPreVoteResp })
+		e.forgetful = nil
 		// Campaign cannot fail: Raft ignores it if the time is wrong.
 		_ = r.raft.Campaign()
 		r.markDirty()

@@ -266,7 +266,8 @@ func TestWithoutAMajorityARangeRefuses(t *testing.T) {
 		}
 	}
 	c.start(2)
-	c.run(rejoinWait + 1500*time.Millisecond)
+	c.vouch(2)
+	c.run(1500 * time.Millisecond)
 	c.mustWrite(devices, testKey(1))
 	c.check()
 }

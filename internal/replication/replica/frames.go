@@ -96,6 +96,9 @@ func (f *framer) headerFor(p *peer) header {
 			flagIf(h.now < p.keenUntil, flagKeen),
 		unreached: h.liveness.unreached, stalled: h.disk.stalled(), onBeat: h.beat.due,
 	}
+	if h.finalized {
+		head.life, head.vouched, head.timerOffset = h.life, h.vouched, h.timerOffset
+	}
 	if p.echoOffset != 0 {
 		head.echo = h.now + p.echoOffset
 	}
@@ -127,9 +130,10 @@ func (f *framer) receiveHeader(p *peer, head *header) bool {
 		h.renewLife("its peers' timers have leapt")
 	}
 	h.liveness.hear(p, head, echoIsOurs)
-	if head.flags&flagWatching != 0 {
+	if head.flags&flagWatching != 0 || head.life != p.life {
 		h.tickQuickly()
 	}
+	p.life, p.vouched, h.finalized = head.life, head.vouched, h.finalized || head.life != 0
 	return h.identity.verified
 }
 

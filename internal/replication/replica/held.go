@@ -14,6 +14,8 @@ type heldMarks struct {
 	byRange map[topology.RangeID]heldMark
 	// forgotten is at or above every mark that the node has taken and lost. It is never until that is known.
 	forgotten topology.Stamp
+	// unproven is set from a reboot until all replicas have rejoined.
+	unproven bool
 	// head and slots lie in Config.Shared. head is nil if that is not in use.
 	head  *sharedHead
 	slots []sharedMark
@@ -52,9 +54,12 @@ func (x *heldMarks) restore(last runID) {
 		x.forgotten = 0
 	}
 	if h.config.Shared == nil {
+		x.unproven = !h.identity.epochIsNew
 		return
 	}
-	if x.layOut(); !x.head.names(last) {
+	x.layOut()
+	survived := x.head.names(last)
+	if !survived {
 		if !h.identity.epochIsNew {
 			h.logger.Info("shared memory holds nothing of this node's last run, as after a reboot")
 		}
@@ -70,7 +75,20 @@ func (x *heldMarks) restore(last runID) {
 			x.byRange[id] = heldMark{mark: mark{m.term.Load(), m.index.Load(), topology.Stamp(m.closed.Load())}, slot: i}
 		}
 	}
+	_, noted := x.byRange[unprovenKey]
+	x.setUnproven((x.unproven || noted || !survived) && !h.identity.epochIsNew)
 	x.passOn(last)
+}
+
+// unprovenKey is no range's id. A mark under it has unproven outlast the process.
+const unprovenKey = FirstRemnantID
+
+func (x *heldMarks) setUnproven(unproven bool) {
+	if x.unproven = unproven; !unproven {
+		x.drop(unprovenKey)
+	} else if x.head != nil {
+		x.hold(unprovenKey, mark{term: 1}, false)
+	}
 }
 
 func (s *sharedHead) names(id runID) bool {

@@ -10,6 +10,9 @@ import (
 	"shoal/internal/values/topology"
 )
 
+// silenceWait is how long a search waits for a voter that is silent.
+const silenceWait = 10 * time.Second
+
 // holeSearch is a replica's way round the voters, for history that a pull should have brought and did not.
 // The hole is settled once every one of them has answered that it lacks it too. Only an operator gives it up.
 type holeSearch struct {
@@ -84,7 +87,7 @@ func (t *historyTransfer) standsDespiteHole(r *replica) bool {
 // awaitsOwnVote reports whether a replica has long had nothing to apply, short of the end of its log. It asks no voter
 // before then, so if most are damaged, the rest commits only if they count until it has.
 func (t *historyTransfer) awaitsOwnVote(r *replica) bool {
-	return !t.hasReplayed(r) && r.state.index >= r.log.commit && t.host.now-t.search(r).began >= rejoinWait
+	return !t.hasReplayed(r) && r.state.index >= r.log.commit && t.host.now-t.search(r).began >= silenceWait
 }
 
 // canMend reports whether there is a voter to ask for a replica's hole, or none to wait for. A replica that no leader
@@ -102,7 +105,7 @@ func (t *historyTransfer) canMend(r *replica) bool {
 // is found then makes the replica Damaged, and so has it wait for them again.
 func (t *historyTransfer) outlastsSilence(r *replica) bool {
 	s := t.search(r)
-	return r.hasOpenHole() && !r.holed().Damaged() && t.host.now-s.began >= rejoinWait &&
+	return r.hasOpenHole() && !r.holed().Damaged() && t.host.now-s.began >= silenceWait &&
 		r.state.members.majority(func(m *member) bool { return m.ID == r.self || slices.Contains(s.lacking, m.Node) })
 }
 

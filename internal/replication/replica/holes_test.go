@@ -87,7 +87,7 @@ func TestAMajorityEndsItsDoubtWithoutAVoterThatStaysSilent(t *testing.T) {
 	if history.canMend(r) {
 		t.Error("a voter that is only slow to start is not waited for")
 	}
-	if search.began -= rejoinWait; !history.canMend(r) {
+	if search.began -= silenceWait; !history.canMend(r) {
 		t.Error("a doubt waits for ever")
 	}
 	if r.data = (holedRange{whole}); history.canMend(r) {
@@ -106,7 +106,7 @@ func TestADamagedVoterCountsWhileItsLogWaitsForItsVote(t *testing.T) {
 	if history.standsDespiteHole(r) {
 		t.Error("it counts before the others have had time to commit the entry")
 	}
-	history.search(r).began -= rejoinWait
+	history.search(r).began -= silenceWait
 	if !history.standsDespiteHole(r) {
 		t.Error("it neither asks nor counts")
 	}

@@ -46,6 +46,11 @@ type Host struct {
 	// vouched says that an operator has vouched for life.
 	life               Life
 	vouched, finalized bool
+	// timerOffset is how far the machine's timer is ahead of the Scheduler's.
+	timerOffset time.Duration
+	// rejoinUntil is how long new replicas rejoin, though the others have.
+	rejoinUntil  time.Duration
+	raftWarnings raftWarnings
 
 	// ordered is sorted by range id. It is replaced, never changed in place, so a loop over it
 	// survives additions and removals.
@@ -116,6 +121,9 @@ func Open(config Config) (*Host, error) {
 	h.beat = beat{host: h, period: tickInterval}
 	h.locals.table.Store(&localTable{})
 	h.flushStep = h.step(h.flush)
+	if config.Lives == nil {
+		h.life = Life(config.Seed | 1)
+	}
 
 	log, findings, err := wal.Open(wal.Options{
 		FS: config.FS, Dir: config.Dir, SegmentBytes: h.tuning.SegmentBytes, Salt: h.random.Uint32(), Identify: config.Identify,
@@ -284,7 +292,12 @@ func (h *Host) addressee(m *message) *replica {
 		return r
 	case m.kind != kindRaft && m.kind != kindClose && m.kind != kindProbe && m.kind != kindMark:
 	case r == nil || r.self < m.to:
-		h.frames.send(m.node, m.reply(kindAbsent))
+		answer, l := m.reply(kindAbsent), h.disk.logs[m.rangeID]
+		if answer.suspect = h.finalized && !l.bars(m.to); l != nil && l.replica == m.to && !l.diverged {
+			// The store may have lost the replica, and then no snapshot from before the log's start will do.
+			answer.index, answer.term = l.lastCommitted()
+		}
+		h.frames.send(m.node, answer)
 	case r.self > m.to && m.to != 0:
 		h.frames.send(m.node, m.reply(kindLost))
 	case r.self == m.to && (r.condition == broken || r.condition == running):
@@ -318,10 +331,10 @@ func (r *replica) lack(m message) message {
 	case r.epoch == r.host.identity.epoch:
 		m.kind = kindAbsent
 	default:
-		m.kind = kindLost
+		m.kind, m.suspect = kindLost, r.host.finalized
 	}
-	if l := r.log; m.kind == kindAbsent && l.baseIndex <= l.commit && l.commit <= l.lastIndex() {
-		m.index, m.term = l.commit, l.termAt(l.commit)
+	if m.kind == kindAbsent {
+		m.index, m.term = r.log.lastCommitted()
 	}
 	return m
 }
@@ -417,6 +430,7 @@ func (h *Host) tick(stalled time.Duration) {
 	for _, r := range h.ordered {
 		r.tick()
 	}
+	h.reviewRejoins()
 	h.sender.tick()
 	h.receiver.tick()
 	h.history.tick()

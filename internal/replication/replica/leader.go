@@ -33,8 +33,8 @@ type leadership struct {
 	opening *opening
 	// administering is set while a change to the range itself is in flight.
 	administering bool
-	// placedAt is the index of the last entry that names new files.
-	placedAt uint64
+	// placedAt is the index of the last entry that names new files, and livesAt that of the last that names lives.
+	placedAt, livesAt uint64
 
 	// appliedAtRound and lastAtRound are from the last round, which ended at
 	// roundAt-roundInterval. A member that has not reached them since is behind.
@@ -55,11 +55,12 @@ type leadership struct {
 	merge           mergeProgress
 }
 
-// follower is what a leader knows of another member.
+// follower is what a leader knows of a member. Of itself it keeps only acknowledged.
 type follower struct {
 	match, applied uint64
-	// marked is the highest stamp of the marks that it holds.
-	marked topology.Stamp
+	acknowledged   tally[uint64]
+	// marked is of the stamps of the marks that it holds.
+	marked tally[topology.Stamp]
 	// ready says that the member is taking entries as they come.
 	ready bool
 	// laps counts those in a row that it ended with all history, and having lost little ground.
@@ -147,6 +148,7 @@ func (r *replica) handleMissing(m *message) {
 	if missing == nil {
 		return
 	}
+	r.noteForgetful(missing, m)
 	if r.leading != nil {
 		f := r.leading.follower(m.from)
 		f.absent, f.lost, f.ready = m.kind == kindAbsent, f.lost || m.kind == kindLost, false
@@ -172,7 +174,7 @@ func (r *replica) responsive(m *member) bool {
 
 // hasMajority reports whether the range can commit, as far as this replica knows.
 func (r *replica) hasMajority() bool {
-	return r.state.members.majority(func(m *member) bool {
+	return r.canFormQuorum(func(m *member) bool {
 		if m.ID == r.self {
 			return r.counts()
 		}
@@ -186,7 +188,7 @@ func (r *replica) caughtUp(m *member) bool {
 		return r.complete
 	}
 	f := r.leading.follower(m.ID)
-	return r.responsive(m) && f.ready && !f.partial
+	return r.responsive(m) && f.ready && !f.partial && !r.seemsSuspect(m)
 }
 
 // keepsPace reports whether a member follows at a steady distance. One that is over a round away
@@ -241,6 +243,7 @@ func (r *replica) tickLeader() {
 		r.markDirty()
 	}
 	r.repeatLostMarks()
+	r.proposeLives()
 	if h.now < r.activeUntil {
 		r.watchMembers()
 	}
@@ -251,8 +254,9 @@ func (r *replica) tickLeader() {
 		r.writes.proposeSoon()
 	}
 	if h.now >= l.roundAt || len(r.changes) > 0 || h.draining {
+		r.recount()
 		r.reviewFollowers()
-		if r.state.members.majority(func(m *member) bool { return r.responsive(m) && !l.follower(m.ID).absent }) {
+		if r.canFormQuorum(func(m *member) bool { return r.responsive(m) && !l.follower(m.ID).absent }) {
 			l.majorityAt = h.now
 		} else if h.now >= l.majorityAt+stepDownAfter {
 			r.restartRaft()

@@ -37,10 +37,12 @@ func (h *Host) Vouch(ctx context.Context, life Life) (bool, error) {
 // StartVouch is Vouch with a callback.
 func (h *Host) StartVouch(life Life, done func(taken bool)) {
 	h.postAlways(func() {
-		if life == h.life {
+		taken := life == h.life && !h.stopped
+		if taken {
 			h.vouched = true
+			h.tickQuickly()
 		}
-		done(life == h.life)
+		done(taken)
 	})
 }
 
@@ -48,7 +50,10 @@ func (h *Host) StartVouch(life Life, done func(taken bool)) {
 func (h *Host) readLife() {
 	if h.config.Lives != nil {
 		if life := h.config.Lives.Current(); life != h.life {
-			h.life, h.vouched = life, false
+			first := h.life == 0
+			if h.life, h.vouched = life, false; !first && !h.stopped {
+				h.beginLife()
+			}
 		}
 	}
 }

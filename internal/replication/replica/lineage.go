@@ -35,14 +35,6 @@ func (l lineage) with(more ...splitEntry) lineage {
 	return all[max(0, len(all)-maxLineage):]
 }
 
-// leaptOver reports whether the lineage has a split of the same range after a leap, in a log that cannot hold the given one.
-// Until it is full, it has all the splits of a range that came before any that it has.
-func (l lineage) leaptOver(split splitEntry) bool {
-	return !slices.Contains(l, split) && slices.ContainsFunc(l, func(own splitEntry) bool {
-		return own.parent == split.parent && own.term >= split.term+termLeap/2 && (own.index <= split.index || len(l) < maxLineage)
-	})
-}
-
 func (l lineage) append(dst []byte) []byte {
 	dst = wire.AppendUint(dst, len(l))
 	for _, entry := range l {

@@ -75,6 +75,9 @@ type peer struct {
 	// checked is the run in the peer's sync point for this node.
 	checked  runID
 	reported bool
+	// life and vouched are from the peer's last frame.
+	life    Life
+	vouched bool
 
 	// heard is when a frame last came. reached is when one last showed that the peer
 	// is serving, and hears this node. Both skip the time that this node was stalled.

@@ -117,19 +117,23 @@ func (r *replica) makeMark(closed topology.Stamp) {
 func (r *replica) isVouchedFor(closed topology.Stamp) bool {
 	l := r.leading
 	postponing := len(l.unreleased) > 0 && l.unreleased[0].allowance != 0
-	return !l.hasPassed() && !postponing && closed > markSlack && r.majorityHolds(closed-markSlack)
+	return !l.hasPassed() && !postponing && closed > markSlack && r.quorumHolds(closed-markSlack)
 }
 
-// majorityHolds reports whether a majority holds marks of this term that close a stamp.
-func (r *replica) majorityHolds(closed topology.Stamp) bool {
-	return r.state.members.majority(func(m *member) bool {
-		return m.ID == r.self && r.counts() || r.leading.follower(m.ID).marked >= closed
+// quorumHolds reports whether a quorum holds marks of this term that close a stamp.
+func (r *replica) quorumHolds(closed topology.Stamp) bool {
+	return r.state.members.quorum(func(m *member) standing {
+		marked := r.leading.follower(m.ID).marked
+		if m.ID == r.self && r.counts() {
+			marked.add(closed, r.isSuspect())
+		}
+		return marked.at(closed)
 	})
 }
 
-// pairsWithLeader reports whether a member and the leader are a majority, so that a mark counts once it is there.
+// pairsWithLeader reports whether a member and the leader are a quorum unless the member is suspect, so that a mark counts once it is there.
 func (r *replica) pairsWithLeader(to *member) bool {
-	return to.Role.Votes() && r.state.members.majority(func(m *member) bool { return m.ID == r.self || m.ID == to.ID })
+	return to.Role.Votes() && !r.isSuspect() && r.state.members.majority(func(m *member) bool { return m.ID == r.self || m.ID == to.ID })
 }
 
 func (r *replica) offerMark(to *member, offered mark) {
@@ -182,7 +186,7 @@ func (r *replica) repeatLostMarks() {
 func (r *replica) countMarks() {
 	l := r.leading
 	held := 0
-	for held < len(l.uncounted) && r.majorityHolds(l.uncounted[held].closed) {
+	for held < len(l.uncounted) && r.quorumHolds(l.uncounted[held].closed) {
 		held++
 	}
 	if held == 0 {
@@ -191,7 +195,8 @@ func (r *replica) countMarks() {
 	l.counted = l.uncounted[held-1]
 	l.uncounted = slices.Delete(l.uncounted, 0, held)
 	for i := range r.state.members {
-		if m := &r.state.members[i]; !r.pairsWithLeader(m) || l.follower(m.ID).partial {
+		m := &r.state.members[i]
+		if f := l.follower(m.ID); !r.pairsWithLeader(m) || f.partial || f.marked.trusted < f.marked.answered {
 			r.sendMark(m, kindMarkCounts, l.counted, 0)
 		}
 	}
@@ -211,10 +216,10 @@ func (r *replica) handleMark(m *message) {
 	r.host.held.hold(r.id, taken, false)
 	r.hearLeader(len(m.payload) > 0)
 	r.activate()
-	if m.kind == kindMarkCounts || m.flag && r.counts() {
+	if m.kind == kindMarkCounts || m.flag && r.counts() && !r.isSuspect() {
 		r.readers.count(taken)
 	}
-	answer := message{kind: kindMarkHeld, term: m.term, number: m.number, index: r.state.index, flag: r.released < m.index}
+	answer := message{kind: kindMarkHeld, term: m.term, number: m.number, index: r.state.index, flag: r.released < m.index, suspect: r.isSuspect()}
 	// The leader needs only so many answers as keep its marks vouched for.
 	needed, last := m.kind == kindMark || answer.flag, &r.readers.answered
 	if r.counts() && (needed || taken.term != last.term || taken.closed >= last.closed+markSlack/4) {
@@ -229,7 +234,8 @@ func (r *replica) handleMarkHeld(m *message) {
 		return
 	}
 	f := l.follower(m.from)
-	f.marked, f.applied = max(f.marked, topology.Stamp(m.number)), max(f.applied, m.index)
+	f.marked.add(topology.Stamp(m.number), m.suspect)
+	f.applied = max(f.applied, m.index)
 	if m.flag && r.host.now >= l.nudgeAt {
 		l.nudgeAt = r.host.now + tickInterval
 		r.heartbeat()

@@ -56,7 +56,7 @@ func (r *replica) nextMembers() members {
 		case lost && h.liveness.live(m.Node):
 			next = slices.Clone(current)
 			next[i].ID, next[i].epoch = r.state.nextReplica, h.liveness.peer(m.Node).seen.epoch
-		case m.Role == topology.Learner && (r.caughtUp(m) || r.keepsPace(m)):
+		case m.Role == topology.Learner && (m.life != 0 || !h.finalized) && (r.caughtUp(m) || r.keepsPace(m)):
 			next = r.enterJoint(m.Node, m.replaces)
 		}
 		if next != nil && (!next.joint() || r.keepsHistory(next)) {

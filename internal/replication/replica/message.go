@@ -11,7 +11,8 @@ import (
 	"shoal/internal/values/wire"
 )
 
-const frameVersion = 2
+// Frames of oldFrameVersion have no life. They are sent until the cluster has reached version 7.
+const frameVersion, oldFrameVersion = 3, 2
 
 // header starts every frame. A frame with nothing after it is a heartbeat for
 // all the ranges that two nodes share.
@@ -31,6 +32,11 @@ type header struct {
 	stalled bool
 	// onBeat says that the frame has what the sender kept for its beat.
 	onBeat bool
+	// life is the sender's, or 0. vouched says that an operator has vouched for it.
+	life    Life
+	vouched bool
+	// timerOffset comes with life. It is Host.timerOffset.
+	timerOffset time.Duration
 	// unreached are the nodes that share a range with the sender, and that it has lost touch with.
 	unreached []topology.NodeID
 }
@@ -132,6 +138,9 @@ const (
 	kindMemory
 	// kindSyncingVote says that a vote for the receiver in term is waiting for the sender's disk.
 	kindSyncingVote
+
+	// kindSuspect is no message, but a byte before one whose sender is suspect.
+	kindSuspect messageKind = 64
 )
 
 // message goes from one replica of a range to another.
@@ -142,6 +151,9 @@ type message struct {
 	// node is the sender. It and onBeat come from the frame.
 	node   topology.NodeID
 	onBeat bool
+	// suspect is set, if the sender is, on Raft's messages and the answers to marks.
+	// On kindAbsent and kindLost it says that the sender has not given that replica up.
+	suspect bool
 
 	index, term, number uint64
 	flag                bool
@@ -155,10 +167,17 @@ func (m *message) reply(kind messageKind) message {
 }
 
 func (h *header) append(dst []byte) []byte {
-	dst = h.seen.append(h.own.append(append(dst, frameVersion, byte(h.flags|flagIf(len(h.unreached) > 0, flagUnreached)))))
+	version := byte(frameVersion)
+	if h.life == 0 {
+		version = oldFrameVersion
+	}
+	dst = h.seen.append(h.own.append(append(dst, version, byte(h.flags|flagIf(len(h.unreached) > 0, flagUnreached)))))
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendUint(dst, h.checked), h.stalled), h.onBeat)
 	for _, d := range [...]time.Duration{h.sentAt, h.echo, h.lag, h.allowed} {
 		dst = wire.AppendInt(dst, d.Microseconds())
+	}
+	if h.life != 0 {
+		dst = wire.AppendInt(wire.AppendBool(wire.AppendFixed(dst, uint64(h.life)), h.vouched), h.timerOffset.Microseconds())
 	}
 	if len(h.unreached) > 0 {
 		for _, node := range h.unreached {
@@ -170,6 +189,9 @@ func (h *header) append(dst []byte) []byte {
 }
 
 func (m *message) append(dst []byte) []byte {
+	if m.suspect {
+		dst = append(dst, byte(kindSuspect))
+	}
 	dst = wire.AppendUint(append(dst, byte(m.kind)), m.rangeID)
 	dst = wire.AppendUint(wire.AppendUint(dst, m.from), m.to)
 	dst = wire.AppendBool(wire.AppendUint(dst, m.index), m.flag)
@@ -187,13 +209,17 @@ func (m *message) append(dst []byte) []byte {
 // decodeFrame returns a frame's header and copies of its messages.
 func decodeFrame(from topology.NodeID, frame []byte) (header, []message, error) {
 	in := wire.NewReader(frame)
-	if version := in.Byte(); version != frameVersion {
-		return header{}, nil, fmt.Errorf("the frame has format %d, and this program knows only format %d", version, frameVersion)
+	version := in.Byte()
+	if version < oldFrameVersion || version > frameVersion {
+		return header{}, nil, fmt.Errorf("the frame has format %d, and this program knows only formats %d to %d", version, oldFrameVersion, frameVersion)
 	}
 	micros := func() time.Duration { return time.Duration(in.Int()) * time.Microsecond }
 	head := header{
 		flags: frameFlags(in.Byte()), own: readSyncPoint(&in), seen: readSyncPoint(&in),
 		checked: runID(in.Uint()), stalled: in.Bool(), onBeat: in.Bool(), sentAt: micros(), echo: micros(), lag: micros(), allowed: micros(),
+	}
+	if version > oldFrameVersion {
+		head.life, head.vouched, head.timerOffset = Life(in.Fixed()), in.Bool(), micros()
 	}
 	if head.flags&flagUnreached != 0 {
 		for node := in.Uint(); node != 0 && in.Err() == nil; node = in.Uint() {
@@ -202,8 +228,13 @@ func decodeFrame(from topology.NodeID, frame []byte) (header, []message, error) 
 	}
 	messages := make([]message, 0, 32)
 	for in.Len() > 0 {
+		kind := messageKind(in.Byte())
+		fromSuspect := kind == kindSuspect
+		if fromSuspect {
+			kind = messageKind(in.Byte())
+		}
 		m := message{
-			kind: messageKind(in.Byte()), rangeID: topology.RangeID(in.Uint()),
+			kind: kind, suspect: fromSuspect, rangeID: topology.RangeID(in.Uint()),
 			from: topology.ReplicaID(in.Uint()), to: topology.ReplicaID(in.Uint()),
 			node: from, onBeat: head.onBeat, index: in.Uint(), flag: in.Bool(),
 		}

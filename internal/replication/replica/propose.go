@@ -40,8 +40,6 @@ const (
 // Proposal is a write to one range.
 type Proposal struct {
 	Range topology.RangeID
-	// Term, unless it is 0, is the only one in which the write may enter the log.
-	Term uint64
 	// Floor is a clock value that was read after the write arrived.
 	Floor topology.Stamp
 	// Command must not change until the proposal is answered.
@@ -149,8 +147,6 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 	case r != nil && !request.Span.Empty() && !r.state.desc.Span.Covers(request.Span):
 		refusal = r.refuse(WrongSpan)
 	case refusal != nil:
-	case request.Term != 0 && request.Term != r.leading.term:
-		refusal = r.refuse(Stale)
 	case r.state.frozen:
 		refusal = r.refuse(Frozen)
 	case h.disk.backlogged():
@@ -194,7 +190,9 @@ func (h *Host) ledReplica(id topology.RangeID) (*replica, *Refusal) {
 		r.election.checkLeader()
 		return r, r.refuse(NotLeader)
 	case !r.hasMajority():
-		return r, r.refuse(NoMajority)
+		refusal := r.refuse(NoMajority)
+		refusal.Wait = r.wait()
+		return r, refusal
 	case r.leading == nil:
 		return r, r.refuse(NotLeader)
 	}

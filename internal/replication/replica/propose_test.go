@@ -9,8 +9,12 @@ import (
 )
 
 func TestAFloodOfWritesWaitsOutsideTheLog(t *testing.T) {
+	inBothVersions(t, 1, 3, 3, (*cluster).flood)
+}
+
+func (c *cluster) flood() {
 	const writes = 100
-	c := newCluster(t, 1, 3, 3)
+	t := c.t
 	leader := c.awaitLeader(devices)
 	for _, n := range c.nodes {
 		n.diskDelay = 10 * time.Millisecond
@@ -33,7 +37,7 @@ func TestAFloodOfWritesWaitsOutsideTheLog(t *testing.T) {
 		most = max(most, len(r.writes.pending)*len(large))
 		return saved == writes
 	})
-	if left := c.node(leader).host.loggedBytes; most > maxLoggedBytes+len(large) || left != 0 || *longest > 0 {
+	if left := c.node(leader).host.loggedBytes; most > maxLoggedBytes+len(large) || left != 0 || *longest > c.jobWait() {
 		t.Errorf("%d bytes were in the log at once, %d are still counted, and a reader waited %v", most, left, *longest)
 	}
 }

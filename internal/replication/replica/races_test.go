@@ -109,7 +109,8 @@ func TestAPieceKeepsItsVoteAndEntriesWhenItsSplitIsReplayed(t *testing.T) {
 	c.mustWrite(right, testKey(6))
 	before := *c.replica(2, right).log
 	c.crash(1)
-	c.restore(2, c.image(2), false)
+	c.kill(2)
+	c.start(2)
 	if len(c.node(2).saved) != 3 {
 		t.Fatal("the split was saved")
 	}

@@ -73,6 +73,14 @@ func (l *rangeLog) matches(index, term uint64) bool {
 	return l.baseIndex <= index && index <= l.lastIndex() && l.termAt(index) == term
 }
 
+// lastCommitted returns zeros if the log does not have that entry.
+func (l *rangeLog) lastCommitted() (index, term uint64) {
+	if l.commit < l.baseIndex || l.commit > l.lastIndex() {
+		return 0, 0
+	}
+	return l.commit, l.termAt(l.commit)
+}
+
 // bars reports whether the node has given up the given replica id.
 func (l *rangeLog) bars(replica topology.ReplicaID) bool {
 	return l != nil && (replica < l.replica || replica == l.replica && l.removed)

@@ -10,14 +10,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
-const (
-	// rejoinWait is how long a restarted replica waits for a voter that is silent.
-	rejoinWait = 10 * time.Second
-	// rejoinLimit is how long it holds out for one that answers, and yet is not elected.
-	rejoinLimit = 3 * rejoinWait
-	// termLeap is more elections than a range can have had in the time that a rollback undoes.
-	termLeap = 1 << 24
-)
+// newcomersRejoinFor is how long after the others have rejoined a split or a snapshot may still make a replica that the disk has forgotten.
+const newcomersRejoinFor = 10 * time.Second
 
 // logEnd names the last entry of a log.
 type logEnd struct{ term, index uint64 }
@@ -28,65 +22,68 @@ func (e logEnd) before(other logEnd) bool {
 
 func (l *rangeLog) end() logEnd { return logEnd{l.termAt(l.lastIndex()), l.lastIndex()} }
 
-// rejoin is a restarted replica's check that it has forgotten nothing that matters. If its whole machine
-// was rolled back, it may have acknowledged entries that only one other voter still holds. So it hears
-// where the other voters' logs end, and meanwhile helps nobody whose log is shorter to lead.
+// rejoin stands in for the rule of suspects until a range has lives, as beside nodes of release 0.5.0.
+// After a reboot, the replica hears where the other voters' logs end. It helps nobody to lead or commit until enough have answered, and
+// then nobody with a shorter log to lead. That is weaker than the rule, since a voter that has been removed answers with an empty log.
 type rejoin struct {
-	answers []voterLog
-	// excused holds the nodes that had checked this one's disk before the replica was made.
-	excused []topology.NodeID
-	askAt   time.Duration
-	// waited is set once silent voters are waited for no longer.
-	waited bool
+	ends  map[topology.NodeID]logEnd
+	askAt time.Duration
 }
 
-// voterLog is a voter's answer, which came at the given time.
-type voterLog struct {
-	node topology.NodeID
-	end  logEnd
-	at   time.Duration
-}
-
-// beginRejoin runs for each new replica, since a split or a snapshot may make one that the disk has forgotten.
-func (r *replica) beginRejoin() {
+// beginRejoin does not wait for the excused.
+func (r *replica) beginRejoin(excused []topology.NodeID) {
 	h := r.host
-	if h.identity.epochIsNew || h.identity.verified && h.now >= h.identity.verifiedAt+rejoinWait {
+	if r.state.members.hasLives() || !h.held.unproven && h.now >= h.rejoinUntil {
 		return
 	}
-	r.rejoin = &rejoin{}
-	if h.identity.verified {
-		for _, p := range h.liveness.peers {
-			if p.reported {
-				r.rejoin.excused = append(r.rejoin.excused, p.node)
-			}
-		}
+	r.rejoin = &rejoin{ends: map[topology.NodeID]logEnd{}}
+	for _, node := range excused {
+		r.rejoin.ends[node] = logEnd{}
 	}
 }
 
-func (j *rejoin) answerOf(node topology.NodeID) int {
-	return slices.IndexFunc(j.answers, func(a voterLog) bool { return a.node == node })
+// witnesses returns the peers that have checked this node's disk, once its start-up checks are over.
+func (h *Host) witnesses() (nodes []topology.NodeID) {
+	for _, p := range h.liveness.peers {
+		if p.reported && h.identity.verified {
+			nodes = append(nodes, p.node)
+		}
+	}
+	return nodes
+}
+
+// reviewRejoins runs at each tick.
+func (h *Host) reviewRejoins() {
+	if h.held.unproven && h.identity.verified && !slices.ContainsFunc(h.ordered, func(r *replica) bool { return r.rejoin != nil && r.usable() }) {
+		h.held.setUnproven(false)
+		h.rejoinUntil = h.now + newcomersRejoinFor
+	}
 }
 
 // awaits reports whether a member is another voter that has yet to answer.
 func (r *replica) awaits(m *member) bool {
-	j := r.rejoin
-	return m.ID != r.self && m.Role.Votes() && j.answerOf(m.Node) < 0 && !slices.Contains(j.excused, m.Node)
+	_, answered := r.rejoin.ends[m.Node]
+	return m.ID != r.self && m.Role.Votes() && !answered
 }
 
-func (r *replica) awaitsAny() bool {
-	return !r.rejoin.waited && slices.ContainsFunc(r.state.members, func(m member) bool { return r.awaits(&m) })
+// heardEnough reports whether some voter that has answered knows of all that this replica has helped to decide.
+func (r *replica) heardEnough() bool {
+	return r.state.members.quorum(func(m *member) standing {
+		switch {
+		case m.ID == r.self:
+			return suspect
+		case r.awaits(m):
+			return absent
+		}
+		return trusted
+	})
 }
 
-// mayHaveActedUnseen reports whether this replica and the silent voters could have formed a majority.
-func (r *replica) mayHaveActedUnseen() bool {
-	return r.state.members.majority(func(m *member) bool { return m.ID == r.self || r.awaits(m) })
-}
-
-// longestHeard returns the end of the longest log among the voters that have answered lately.
+// longestHeard returns the end of the longest log among the voters that have answered.
 func (r *replica) longestHeard() (longest logEnd) {
-	for _, a := range r.rejoin.answers {
-		if m := r.state.members.on(a.node); m != nil && m.Role.Votes() && r.host.now < a.at+rejoinWait && longest.before(a.end) {
-			longest = a.end
+	for _, m := range r.state.members {
+		if end := r.rejoin.ends[m.Node]; m.Role.Votes() && longest.before(end) {
+			longest = end
 		}
 	}
 	return longest
@@ -94,7 +91,7 @@ func (r *replica) longestHeard() (longest logEnd) {
 
 // maySupport reports whether the replica may help to elect a candidate, which may be itself.
 func (r *replica) maySupport(candidate logEnd) bool {
-	return r.rejoin == nil || !r.awaitsAny() && !candidate.before(r.longestHeard())
+	return r.rejoin == nil || r.heardEnough() && !candidate.before(r.longestHeard())
 }
 
 // rejoinAdmits reports whether a message may reach Raft.
@@ -114,7 +111,7 @@ func (r *replica) rejoinAdmits(m *raftpb.Message) bool {
 
 // mayFollow is false while a term's leader may have been deposed with a vote that this replica has forgotten.
 func (r *replica) mayFollow(term uint64) bool {
-	return r.rejoin == nil || (r.rejoin.waited || !r.mayHaveActedUnseen()) && term >= r.longestHeard().term
+	return r.rejoin == nil || r.heardEnough() && term >= r.longestHeard().term
 }
 
 // tickRejoin asks the voters, and ends the check once the replica's own log is as long as theirs.
@@ -123,11 +120,7 @@ func (r *replica) tickRejoin() {
 	if j == nil {
 		return
 	}
-	since := h.now - h.identity.verifiedAt
-	if since >= rejoinWait && r.awaitsAny() {
-		r.stopWaiting()
-	}
-	if r.maySupport(r.log.end()) || since >= rejoinLimit {
+	if r.maySupport(r.log.end()) {
 		r.rejoin = nil
 		return
 	}
@@ -144,17 +137,6 @@ func (r *replica) tickRejoin() {
 	}
 }
 
-// stopWaiting goes on without the silent voters. It skips the terms that they may have used with this
-// replica's help. So if entries are lost after all, their holder can tell: see conflictsWith.
-func (r *replica) stopWaiting() {
-	r.rejoin.waited = true
-	if r.mayHaveActedUnseen() {
-		r.log.term, r.log.vote, r.log.termAtPosition = r.host.leapFrom(r.log.term), 0, r.host.disk.next
-		r.host.disk.record(r.log, r.log.lastIndex())
-		r.restartRaft()
-	}
-}
-
 // answerLogEnd names no entry unless the replica here could be elected.
 func (h *Host) answerLogEnd(m *message) {
 	answer := m.reply(kindLogEnd)
@@ -163,6 +145,10 @@ func (h *Host) answerLogEnd(m *message) {
 			end := r.log.end()
 			answer.term, answer.index = end.term, end.index
 		}
+		if r.rejoiningUntil == nil {
+			r.rejoiningUntil = map[topology.NodeID]time.Duration{}
+		}
+		r.rejoiningUntil[m.node] = h.now + 3*probeInterval
 		if asker := r.state.members.on(m.node); r.rejoin != nil && asker != nil && r.awaits(asker) {
 			// The asker may have dropped the last question while it was starting.
 			r.rejoin.askAt = h.now
@@ -176,13 +162,9 @@ func (r *replica) handleLogEnd(m *message) {
 	if j == nil || m.number != uint64(h.identity.run()) {
 		return
 	}
-	answer := voterLog{m.node, logEnd{m.term, m.index}, h.now}
-	if i := j.answerOf(m.node); i >= 0 {
-		j.answers[i] = answer
-		return
-	}
-	j.answers = append(j.answers, answer)
-	if r.leader == 0 && !r.awaitsAny() {
+	_, repeated := j.ends[m.node]
+	j.ends[m.node] = logEnd{m.term, m.index}
+	if !repeated && r.leader == 0 && r.heardEnough() {
 		// A leader whose appends were dropped sends them again.
 		r.election.awaitLeader()
 		r.probeAll()

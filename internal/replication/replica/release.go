@@ -43,8 +43,8 @@ type inFlight struct {
 type releasing struct {
 	// unreleased is in the order of the log, and so of the floors.
 	unreleased []inFlight
-	// proposed and committed are indexes, as Raft has them.
-	proposed, committed uint64
+	// committed <= onMajority <= proposed. Raft takes onMajority for committed, which may have no quorum.
+	proposed, onMajority, committed uint64
 	// The last entry was released at releasedAt, commitTook after it was proposed.
 	releasedAt, commitTook time.Duration
 	// floor is the highest that it has given a write.
@@ -131,6 +131,18 @@ func (h *Host) wakeLeaders() {
 			r.markDirty()
 		}
 	}
+}
+
+// commit takes Raft's commit index, or 0 if that has not changed.
+func (r *replica) commit(onMajority uint64) {
+	l := r.leading
+	raised := onMajority > l.onMajority
+	l.onMajority = max(l.onMajority, onMajority)
+	if r.commitWithQuorum() && !raised {
+		// Raft has already told the members what it could.
+		r.heartbeat()
+	}
+	r.releaseCommitted()
 }
 
 // releaseCommitted lets the committed entries be applied, up to the first that a mark has passed.

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"io"
-	"log"
 	"math"
 	"slices"
 	"time"
@@ -69,7 +67,7 @@ type replica struct {
 	spareAnswer uint64
 	// settled is the entry that every member holds.
 	settled uint64
-	// changedAt is the last entry that changed the description.
+	// changedAt is the last entry that changed the description, or a life.
 	changedAt uint64
 	// outgoingSince is when this replica first led on its way out of a joint configuration, or 0.
 	// It outlasts the term, since a successor that fails to be elected gives leadership back.
@@ -77,8 +75,11 @@ type replica struct {
 	// The leader and its followers watch each other until activeUntil.
 	activeUntil time.Duration
 
-	// rejoin is set while a restarted replica may lack entries that it acknowledged.
-	rejoin *rejoin
+	// vouchedLife is the last for which the replica has taken an operator's word.
+	vouchedLife Life
+	// rejoin is set while a replica whose range has no lives may lack entries that it acknowledged. rejoiningUntil says how long others count as such.
+	rejoin         *rejoin
+	rejoiningUntil map[topology.NodeID]time.Duration
 	// diverged says that the range has lost committed entries that this replica holds. divergedMembers have said that of themselves.
 	diverged        bool
 	divergedMembers []topology.ReplicaID
@@ -180,7 +181,8 @@ func (r *replica) launch() {
 		r.attachLog()
 		r.condition, r.log.idle = broken, true
 	default:
-		r.beginRejoin()
+		h.finalized = h.finalized || r.state.members.hasLives()
+		r.beginRejoin(h.witnesses())
 		r.attachLog()
 		h.disk.record(r.log, r.log.lastIndex())
 		r.restartRaft()
@@ -219,12 +221,13 @@ func (r *replica) restartRaft() {
 		AsyncStorageWrites: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		// canAdminister allows one change at a time, and applying it checks it.
 		DisableConfChangeValidation: true,
-		Logger:                      &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		Logger:                      raftLogger{r.host, r.id},
 	})
 	if err != nil {
 		panic(fmt.Sprintf("BUG: range %d: %v", r.id, err))
 	}
 	r.raft, r.condition, r.withheld = node, running, nil
+	r.election.votes, r.election.forgetful = nil, nil
 	r.reviewHistory()
 	r.setLeader(0)
 	r.election.awaitLeader()
@@ -269,6 +272,8 @@ func (r *replica) advance() {
 	var responses []*raftpb.Message
 	if node.HasReady() {
 		responses = r.takeReady()
+	} else if r.leading != nil {
+		r.commit(0)
 	}
 	r.log.commit = r.released
 	r.startNextJob()
@@ -292,9 +297,8 @@ func (r *replica) takeReady() (responses []*raftpb.Message) {
 	if ready.SoftState != nil || r.leader == 0 {
 		r.setLeader(r.nodeOf(topology.ReplicaID(r.raft.BasicStatus().Lead)))
 	}
-	if l := r.leading; l != nil {
-		l.committed = max(l.committed, ready.GetCommit())
-		r.releaseCommitted()
+	if r.leading != nil {
+		r.commit(ready.GetCommit())
 	}
 	for _, m := range ready.Messages {
 		switch m.GetType() {
@@ -385,16 +389,19 @@ func (r *replica) deliver(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
 		m = r.limitAcknowledgement(m)
 	}
+	if r.isOutdated(m) {
+		return
+	}
 	to := topology.ReplicaID(m.GetTo())
 	if to == r.self {
-		r.stepRaft(m)
+		r.step(m, r.isSuspect())
 		return
 	}
 	node := r.nodeOf(to)
 	if node == 0 || !r.usable() {
 		return
 	}
-	out := message{kind: kindRaft, rangeID: r.id, from: r.self, to: to, index: r.state.index, flag: r.complete, raft: m}
+	out := message{kind: kindRaft, rangeID: r.id, from: r.self, to: to, index: r.state.index, flag: r.complete, raft: m, suspect: r.isSuspect()}
 	if fromLeader(m) {
 		out.index, out.flag = r.settled, r.readers.closesAhead()
 		commit := m.GetCommit()
@@ -444,6 +451,9 @@ func (r *replica) handleRaft(m *message) {
 		}
 		r.unlisted[m.from] = m.node
 	}
+	if m.suspect && !fromLeader(m.raft) {
+		r.tellOfClearing(m.node)
+	}
 	switch kind := m.raft.GetType(); {
 	case kind == raftpb.MsgTransferLeader:
 		// A leader that has just been deposed forwards these. Raft would drop all proposals
@@ -474,7 +484,7 @@ func (r *replica) handleRaft(m *message) {
 		}
 	}
 	if !fromLeader(m.raft) || m.raft.GetTerm() < r.log.term {
-		r.stepRaft(m.raft)
+		r.step(m.raft, m.suspect)
 		return
 	}
 	if !r.forgetUnreleased() {
@@ -532,12 +542,15 @@ func (r *replica) tick() {
 		}
 		return
 	}
+	r.takeVouch()
 	r.tickRejoin()
 	if h.now >= r.lastWriteAt+commitLoggedWithin {
 		r.recordLastCommit()
 	}
 	if r.local != nil {
-		r.local.stranded.Store(!r.counts() || h.liveness.lacksMajority(r.state.members))
+		wait := r.wait()
+		r.local.wait.Store(wait)
+		r.local.stranded.Store(!r.counts() || wait != nil || h.liveness.lacksMajority(r.state.members))
 		r.local.bereft.Store(h.history.askedAll(r))
 	}
 	r.writes.expire()

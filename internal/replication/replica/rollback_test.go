@@ -129,9 +129,9 @@ func TestAnAnchorExposesALogThatLostItsEnd(t *testing.T) {
 				c.node(2).trustFiles = trusted
 				c.start(2)
 				c.start(3)
-				c.mustStayLeaderless(2 * rejoinLimit)
+				c.mustStayLeaderless(time.Minute)
 				c.restore(2, c.image(2), false)
-				c.mustStayLeaderless(2 * rejoinLimit)
+				c.mustStayLeaderless(time.Minute)
 				c.start(1)
 				c.check()
 			})
@@ -149,7 +149,7 @@ func TestAnAnchorOverrulesTrustInAnOldCopy(t *testing.T) {
 		c.node(2).trustFiles = true
 		c.restore(2, c.image(2), false)
 		c.start(3)
-		c.mustStayLeaderless(2 * rejoinLimit)
+		c.mustStayLeaderless(time.Minute)
 		c.start(1)
 		c.check()
 	}
@@ -176,7 +176,7 @@ func TestPowerCutsNeverLookLikeRollbacksToAnAnchor(t *testing.T) {
 // Node 2's whole machine is rolled back, so it has no anchor. Node 1 has not saved what it saw of the last write.
 func TestARolledBackMachineWaitsForTheOtherHolder(t *testing.T) {
 	for _, writes := range []int{1, 5} {
-		for _, late := range []time.Duration{0, 3 * time.Second, rejoinWait - time.Second} {
+		for _, late := range []time.Duration{0, 3 * time.Second, 9 * time.Second, time.Minute} {
 			for seed := range uint64(4) {
 				t.Run(fmt.Sprint(writes, " ", late, " ", seed), func(t *testing.T) {
 					c := newCluster(t, seed, 3, 3)
@@ -216,39 +216,6 @@ func TestARolledBackMachineDoesNotFollowALeaderThatItHelpedToDepose(t *testing.T
 	}
 	c.start(1)
 	c.check()
-}
-
-func TestARestartWaitsOnlyWhileAVoterIsSilent(t *testing.T) {
-	serves := func(c *cluster, from, to time.Duration) {
-		t.Helper()
-		c.mustStayLeaderless(from)
-		c.await("a leader", to-from, func() bool { return c.leader(devices) != 0 })
-		c.mustWrite(devices, testKey(1))
-	}
-	c := newCluster(t, 1, 3, 3)
-	c.crashAll()
-	c.startAll()
-	serves(c, 0, 500*time.Millisecond)
-	c.crashAll()
-	c.start(1)
-	c.start(2)
-	serves(c, rejoinWait, rejoinWait+1500*time.Millisecond)
-
-	// The holder of the longest log answers, and is then gone for good.
-	c.crashAll()
-	c.lose = func(from, _ topology.NodeID, m message) bool { return from == 1 && m.kind == kindRaft }
-	c.startAll()
-	c.run(100 * time.Millisecond)
-	c.crash(1)
-	c.await("a leader", rejoinWait+2*time.Second, func() bool { return c.leader(devices) != 0 })
-
-	// Four of five voters are enough for one of them to follow a leader.
-	c = newCluster(t, 1, 5, 5)
-	c.crash(5)
-	c.restore(4, c.image(4), false)
-	c.run(time.Second)
-	c.crash(3)
-	c.mustWrite(devices, testKey(1))
 }
 
 func TestAMachineThatIsPutBackWithItsMemoryIsExposed(t *testing.T) {
@@ -301,7 +268,7 @@ func TestTrustWorksAfterSeveralCopies(t *testing.T) {
 	c.check()
 }
 
-// loseWrites is the case that has no fix: the only other holder stays silent. It returns the lost write and a later one.
+// loseWrites has an operator vouch for a machine that was rolled back, while the only other holder is silent. It returns the lost write and a later one.
 func (c *cluster) loseWrites(leaderBefore topology.NodeID) (lost, later *writeResult) {
 	if c.leader(devices) != leaderBefore {
 		c.mustChange(devices, TransferLeader{leaderBefore})
@@ -318,7 +285,8 @@ func (c *cluster) loseWrites(leaderBefore topology.NodeID) (lost, later *writeRe
 	c.crashAll()
 	c.restore(2, old, false)
 	c.start(3)
-	c.run(rejoinWait)
+	c.vouch(2, 3)
+	c.run(10 * time.Second)
 	for range 10 {
 		later = c.mustWrite(devices, testKey(2))
 	}
@@ -368,46 +336,47 @@ func TestAReplicaWhoseCommittedEntriesWereLostStopsAndKeepsThem(t *testing.T) {
 	}
 }
 
+// letCommitBeLogged waits until the holders of a write know for good that it is committed. Before finalizing, its answer has waited for that.
+func (c *cluster) letCommitBeLogged() {
+	if !c.unfinalized {
+		c.run(commitLoggedWithin + 3*tickInterval)
+	}
+}
+
 func TestAReplicaKeepsTheLastWriteOfARangeThatWentOnWithoutIt(t *testing.T) {
-	for _, leaderBefore := range []topology.NodeID{1, 2} {
-		c := newCluster(t, 1, 3, 3)
-		if c.leader(devices) != leaderBefore {
-			c.mustChange(devices, TransferLeader{leaderBefore})
-		}
-		c.settle()
-		c.run(time.Second)
-		c.crash(3)
-		old := c.image(2)
-		lost := c.mustWrite(devices, testKey(1))
-		c.run(4 * tickInterval)
-		c.crashAll()
-		c.restore(2, old, false)
-		c.start(3)
-		c.run(rejoinWait)
-		c.mustWrite(devices, testKey(2))
-		c.start(1)
-		c.run(20 * time.Second)
-		if !c.holds(1, lost) || !c.replica(1, devices).diverged {
-			t.Errorf("under leader %d, the holder has not stopped with its data\n%s", leaderBefore, c)
+	for _, unfinalized := range []bool{true, false} {
+		for _, leaderBefore := range []topology.NodeID{1, 2} {
+			c := foundCluster(t, 1, 3, 3, unfinalized)
+			if c.leader(devices) != leaderBefore {
+				c.mustChange(devices, TransferLeader{leaderBefore})
+			}
+			c.settle()
+			c.run(time.Second)
+			c.crash(3)
+			old := c.image(2)
+			lost := c.mustWrite(devices, testKey(1))
+			c.run(4 * tickInterval)
+			c.letCommitBeLogged()
+			c.crashAll()
+			c.restore(2, old, false)
+			c.start(3)
+			c.vouch(2, 3)
+			c.run(10 * time.Second)
+			c.mustWrite(devices, testKey(2))
+			c.start(1)
+			c.run(20 * time.Second)
+			if !c.holds(1, lost) || !c.replica(1, devices).diverged {
+				t.Errorf("under leader %d, the holder has not stopped with its data\n%s", leaderBefore, c)
+			}
 		}
 	}
 }
 
-// This is a known issue, so the test is expected to fail. The others see just what they would after a power cut.
-func TestNoWriteIsLostToARolledBackMachineWhileItsOtherHolderIsSilent(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
-	lost, _ := c.loseWrites(1)
-	if !c.holds(3, lost) {
-		t.Skip("expected to fail: the range has gone on without an acknowledged write")
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
-}
-
-func TestAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWithout(t *testing.T) {
+func TestBeforeFinalizingAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWithout(t *testing.T) {
 	// The holder is node 1. Node 3 is down, or is only too slow to get the write.
 	for _, leader := range []topology.NodeID{1, 2} {
 		for _, down := range []bool{true, false} {
-			c := newCluster(t, 1, 3, 3)
+			c := foundCluster(t, 1, 3, 3, true)
 			if c.leader(devices) != leader {
 				c.mustChange(devices, TransferLeader{leader})
 			}
@@ -426,7 +395,8 @@ func TestAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWithout(t *testing.
 			clear(c.cut)
 			c.restore(2, old, false)
 			c.start(3)
-			c.run(rejoinWait)
+			c.vouch(2, 3)
+			c.run(10 * time.Second)
 			c.mustWrite(devices, testKey(2))
 			c.start(1)
 			c.run(20 * time.Second)
@@ -437,8 +407,8 @@ func TestAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWithout(t *testing.
 	}
 }
 
-func TestAWriteThatIsNotSecureHasAnUnknownOutcome(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
+func TestBeforeFinalizingAWriteThatIsNotSecureHasAnUnknownOutcome(t *testing.T) {
+	c := foundCluster(t, 1, 3, 3, true)
 	c.settle()
 	c.lose = func(_, _ topology.NodeID, m message) bool { return m.kind == kindLogCommit }
 	// Three holders need no second round.
@@ -456,63 +426,101 @@ func TestAWriteThatIsNotSecureHasAnUnknownOutcome(t *testing.T) {
 
 // By the time that the holder returns, the leader has no entry left that could show the conflict.
 func TestAHolderThatReturnsTooLateForTheLogStillKeepsItsWrites(t *testing.T) {
-	for _, replaced := range []bool{false, true} {
-		c := newCluster(t, 1, 4, 3)
-		c.settle()
-		c.run(time.Second)
-		c.crash(3)
-		c.await("a leader", 5*time.Second, func() bool { return c.leader(devices) != 0 })
-		old := c.image(2)
-		lost := c.mustWrite(devices, testKey(1))
-		c.crashAll()
-		c.restore(2, old, false)
-		c.start(3)
-		c.start(4)
-		c.run(rejoinWait)
-		for node := topology.NodeID(2); node <= 3; node++ {
-			c.node(node).host.tuning.RetainBytes = 1
-		}
-		for range 10 {
-			c.mustWrite(devices, testKey(2))
-		}
-		if replaced {
-			c.mustChange(devices, Move{From: 1, To: 4})
-		}
-		c.run(2 * reviewInterval)
-		c.start(1)
-		// The directory may be quicker than any peer.
-		c.node(1).host.Observe(c.replica(3, devices).state.desc)
-		c.run(20 * time.Second)
-		if !c.holds(1, lost) || !c.replica(1, devices).diverged {
-			t.Errorf("replaced %t: the only holder has not stopped with an acknowledged write\n%s", replaced, c)
+	for _, unfinalized := range []bool{true, false} {
+		for _, replaced := range []bool{false, true} {
+			c := foundCluster(t, 1, 4, 3, unfinalized)
+			c.settle()
+			c.run(time.Second)
+			c.crash(3)
+			c.await("a leader", 5*time.Second, func() bool { return c.leader(devices) != 0 })
+			old := c.image(2)
+			lost := c.mustWrite(devices, testKey(1))
+			c.letCommitBeLogged()
+			c.crashAll()
+			c.restore(2, old, false)
+			c.start(3)
+			c.start(4)
+			c.vouch(2, 3)
+			c.run(10 * time.Second)
+			for node := topology.NodeID(2); node <= 3; node++ {
+				c.node(node).host.tuning.RetainBytes = 1
+			}
+			for range 10 {
+				c.mustWrite(devices, testKey(2))
+			}
+			if replaced {
+				c.mustChange(devices, Move{From: 1, To: 4})
+			}
+			c.run(2 * reviewInterval)
+			c.start(1)
+			// The directory may be quicker than any peer.
+			c.node(1).host.Observe(c.replica(3, devices).state.desc)
+			c.run(20 * time.Second)
+			if !c.holds(1, lost) || !c.replica(1, devices).diverged {
+				t.Errorf("replaced %t: the only holder has not stopped with an acknowledged write\n%s", replaced, c)
+			}
 		}
 	}
 }
 
 func TestAHolderKeepsItsWritesThoughItsRangeWasMergedAway(t *testing.T) {
+	for _, unfinalized := range []bool{true, false} {
+		c := foundCluster(t, 1, 4, 3, unfinalized)
+		right := c.split(devices, testKey(5))
+		c.settle()
+		c.run(time.Second)
+		c.crash(3)
+		c.await("a leader", 5*time.Second, func() bool { return c.leader(right) != 0 })
+		old := c.image(2)
+		lost := c.mustWrite(right, testKey(6))
+		c.letCommitBeLogged()
+		c.crashAll()
+		c.restore(2, old, false)
+		c.start(3)
+		c.start(4)
+		c.vouch(2, 3)
+		c.run(10 * time.Second)
+		c.mustWrite(right, testKey(7))
+		c.mustChange(devices, Move{From: 1, To: 4})
+		c.mustChange(right, Move{From: 1, To: 4})
+		c.run(time.Second)
+		c.mustChange(devices, Merge{})
+		c.start(1)
+		c.run(20 * time.Second)
+		c.spreadDirectory()
+		c.run(20 * time.Second)
+		if r := c.replica(1, right); r == nil || !r.diverged || !slices.Contains(r.data.(*testRange).records, lost.record) {
+			t.Errorf("the only holder has not stopped with an acknowledged write\n%s", c)
+		}
+	}
+}
+
+func TestANodeWithALostHistoryKeepsItsOtherReplicas(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
 	right := c.split(devices, testKey(5))
+	shared := c.mustWrite(devices, testKey(1))
 	c.settle()
 	c.run(time.Second)
 	c.crash(3)
 	c.await("a leader", 5*time.Second, func() bool { return c.leader(right) != 0 })
 	old := c.image(2)
 	lost := c.mustWrite(right, testKey(6))
+	c.letCommitBeLogged()
 	c.crashAll()
 	c.restore(2, old, false)
 	c.start(3)
 	c.start(4)
-	c.run(rejoinWait)
-	c.mustWrite(right, testKey(7))
+	c.vouch(2, 3)
+	c.run(2 * time.Second)
 	c.mustChange(devices, Move{From: 1, To: 4})
 	c.mustChange(right, Move{From: 1, To: 4})
-	c.run(time.Second)
-	c.mustChange(devices, Merge{})
 	c.start(1)
-	c.run(20 * time.Second)
-	c.spreadDirectory()
-	c.run(20 * time.Second)
-	if r := c.replica(1, right); r == nil || !r.diverged || !slices.Contains(r.data.(*testRange).records, lost.record) {
-		t.Errorf("the only holder has not stopped with an acknowledged write\n%s", c)
+	for range 2 {
+		c.run(2 * keptFor)
+		c.spreadDirectory()
+	}
+	c.run(time.Second)
+	if r := c.replica(1, right); r == nil || !r.diverged || !slices.Contains(r.data.(*testRange).records, lost.record) || !c.holds(1, shared) {
+		t.Errorf("node 1 has not kept all that its history needs\n%s", c)
 	}
 }

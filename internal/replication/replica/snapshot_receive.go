@@ -59,10 +59,7 @@ func (rcv *snapshotReceiver) handleOffer(m *message) {
 // replicas. If it should not, admit answers the sender.
 func (rcv *snapshotReceiver) admit(offer *message, s *state) (replaces []*replica, wanted bool) {
 	h := rcv.host
-	if !h.compareHistories(s, offer.node) {
-		h.frames.send(offer.node, offer.reply(kindDecline))
-		return nil, false
-	}
+	h.learnLeaps(s, offer.node)
 	h.learnSplits(s.lineage)
 	self, r, l := s.members.on(h.node), h.replicas[s.desc.ID], h.disk.logs[s.desc.ID]
 	answer := func(kinds ...messageKind) ([]*replica, bool) {

@@ -18,19 +18,13 @@ const (
 // Observe takes a description that some range once had, such as the directory's. If it shows that a local replica
 // was removed or merged away, its members are asked, and the replica is deleted once one of them confirms that. Until then
 // it may be the last copy. Observe is needed only when none of the replica's old peers can say so.
-// It also has two histories meet that have no member in common.
 func (h *Host) Observe(desc *topology.Range) {
 	h.post(func() {
 		h.remnants.observe(desc)
 		for _, r := range h.ordered {
-			rival := r.mayRival(desc)
-			if !rival && !r.endedBy(desc) {
-				continue
-			}
-			for _, m := range desc.Replicas {
-				h.frames.send(m.Node, r.probeMessage())
-				if rival && r.state.followsLeap() {
-					r.sendNews(m.Node)
+			if r.endedBy(desc) {
+				for _, m := range desc.Replicas {
+					h.frames.send(m.Node, r.probeMessage())
 				}
 			}
 		}
@@ -158,7 +152,7 @@ func (h *Host) handleProbe(m *message) {
 	if local := h.Lookup(keys.Key(m.payload)); holder == nil && local != nil && m.rangeID != topology.MetaRange {
 		holder = h.replicas[local.Range.ID]
 	}
-	if holder != nil && holder.condition == running && (holder.state.desc.Generation > m.number || holder.mayHaveLeft(m)) {
+	if holder != nil && holder.condition == running && holder.state.desc.Generation > m.number {
 		holder.sendNews(m.node)
 	}
 	switch r := h.addressee(m); {
@@ -170,11 +164,6 @@ func (h *Host) handleProbe(m *message) {
 	}
 }
 
-// mayHaveLeft reports whether a probe may come from another history, whose generations say nothing of this one's.
-func (r *replica) mayHaveLeft(probe *message) bool {
-	return r.state.followsLeap() && (r.id != probe.rangeID || r.state.members.on(probe.node) == nil)
-}
-
 func (r *replica) sendNews(node topology.NodeID) {
 	if !r.diverged {
 		r.host.frames.send(node, message{kind: kindNews, rangeID: r.id, payload: r.state.encode()})
@@ -183,9 +172,10 @@ func (r *replica) sendNews(node topology.NodeID) {
 
 func (h *Host) handleNews(m *message) {
 	news, err := decodeState(m.payload)
-	if err != nil || !h.compareHistories(&news, m.node) {
+	if err != nil {
 		return
 	}
+	h.learnLeaps(&news, m.node)
 	h.learnSplits(news.lineage)
 	h.remnants.release(news.desc)
 	for _, r := range h.ordered {

@@ -31,6 +31,9 @@ func (c *cluster) restoreVoterWithMemory(missed time.Duration) (changed bool) {
 	restored.held.byRange, readers.marked = held, marked
 	c.standStill(2, 2*time.Second, missed)
 	c.run(3 * time.Second)
+	// Its new life would otherwise have the range wait for node 1.
+	c.vouch(2)
+	c.run(tickInterval)
 	c.mustWrite(devices, testKey(2))
 	c.canRead(3, testKey(1))
 	_, result := c.tryRead(3, testKey(1), readAt)

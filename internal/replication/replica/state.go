@@ -10,8 +10,8 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// Version 2 had no opened and uncertain, and left out leaps if there were none.
-const stateVersion, oldestStateVersion = 3, 2
+// A state with no lives is saved in lifelessStateVersion. Version 2 also had no opened and uncertain, and left out leaps if there were none.
+const stateVersion, lifelessStateVersion, oldestStateVersion = 4, 3, 2
 
 // A new range's log starts after this entry, so that it has a term to match.
 const initialIndex, initialTerm = 1, 1
@@ -44,6 +44,8 @@ type member struct {
 	topology.Replica
 	// epoch is that of the member's disk when it was added.
 	epoch Epoch
+	// life is the last that the range has recorded for it, or 0. Changes of members neither carry nor alter it.
+	life Life
 	// replaces is the node whose voter this learner takes over from, or 0.
 	replaces topology.NodeID
 	leaving  bool
@@ -150,9 +152,12 @@ func (s *state) nextGeneration() *topology.Range {
 
 // setMembers starts a new generation with the given members.
 func (s *state) setMembers(ms members) {
-	desc := s.nextGeneration()
-	s.members, desc.Replicas = ms, make([]topology.Replica, len(ms))
+	desc, previous := s.nextGeneration(), s.members
+	s.members, desc.Replicas = slices.Clone(ms), make([]topology.Replica, len(ms))
 	for i, m := range ms {
+		if same := previous.withID(m.ID); same != nil {
+			s.members[i].life = same.life
+		}
 		desc.Replicas[i] = m.Replica
 		s.nextReplica = max(s.nextReplica, m.ID+1)
 	}
@@ -170,7 +175,15 @@ func (s *state) encode() []byte {
 		dst = wire.AppendUint(dst, v)
 	}
 	dst = s.lineage.append(wire.AppendBool(dst, s.frozen))
-	return s.uncertain.Append(wire.AppendUint(s.leaps.append(dst), s.opened))
+	dst = s.uncertain.Append(wire.AppendUint(s.leaps.append(dst), s.opened))
+	if !s.members.hasLives() {
+		dst[0] = lifelessStateVersion
+		return dst
+	}
+	for _, m := range s.members {
+		dst = wire.AppendFixed(dst, uint64(m.life))
+	}
+	return dst
 }
 
 func decodeState(data []byte) (state, error) {
@@ -197,6 +210,9 @@ func decodeState(data []byte) (state, error) {
 	}
 	if version > oldestStateVersion {
 		s.opened, s.uncertain = in.Uint(), ReadUncertain(&in)
+	}
+	for i := 0; version > lifelessStateVersion && i < len(s.members); i++ {
+		s.members[i].life = Life(in.Fixed())
 	}
 	return s, in.End()
 }

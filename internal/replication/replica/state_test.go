@@ -6,7 +6,7 @@ import (
 )
 
 func TestStatesOfTheFormerVersionAreRead(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
+	c := foundCluster(t, 1, 3, 3, true)
 	c.split(devices, testKey(5))
 	for _, leaps := range []lineage{{}, {{devices, 7, termLeap}}} {
 		want := c.replica(1, devices).state

@@ -84,12 +84,6 @@ type RangeStatus struct {
 	Members []MemberStatus
 }
 
-// MayLearnFrom reports whether a node's replica has any use for Host.Observe with a description of its first key.
-func (r RangeStatus) MayLearnFrom(desc *topology.Range, node topology.NodeID) bool {
-	_, listed := desc.ReplicaOn(node)
-	return r.Leader == 0 || !listed
-}
-
 // MemberStatus is a member as its leader sees it.
 type MemberStatus struct {
 	topology.Replica
@@ -160,6 +154,9 @@ func (r *replica) status() RangeStatus {
 		status.Holed, status.Bereft, status.Halted = r.hasOpenHole(), r.host.history.askedAll(r), r.halted()
 		status.Doubted = r.holed() != nil
 		status.Absorbs, status.Frozen, status.Thawing = r.mayAbsorb(), r.state.frozen, r.state.frozen && r.knowsOfAbort()
+	}
+	if r.usable() {
+		status.Suspect, status.Wait = r.seemsSuspect(r.state.members.withID(r.self)), r.wait()
 	}
 	if r.leading == nil {
 		return status

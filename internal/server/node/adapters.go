@@ -59,16 +59,12 @@ func (s timelySchema) ChangeCatalog(ctx context.Context, edit func(*catalog.Cata
 // metaLog implements meta.Log. The meta range's entries need no clock.
 type metaLog struct{ host *replica.Host }
 
-func (l metaLog) Append(ctx context.Context, term uint64, command []byte) ([]byte, error) {
-	_, result, err := l.host.Write(ctx, replica.Proposal{Range: topology.MetaRange, Term: term, Command: command, Urgent: true})
+func (l metaLog) Append(ctx context.Context, command []byte) ([]byte, error) {
+	_, result, err := l.host.Write(ctx, replica.Proposal{Range: topology.MetaRange, Command: command, Urgent: true})
 	if _, refused := errors.AsType[*replica.Refusal](err); refused {
 		return nil, meta.ErrRefused
 	}
 	return result, err
-}
-
-func (l metaLog) Tenure(ctx context.Context) (replica.Tenure, error) {
-	return l.host.Tenure(ctx, topology.MetaRange)
 }
 
 func (l metaLog) Diverged(ctx context.Context) bool {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"shoal/internal/replication/replica"
@@ -16,20 +15,13 @@ import (
 type dropWatch struct {
 	// missedAt says when each was first missed.
 	missedAt map[catalog.TableID]time.Time
-	// first is the oldest catalog seen since the versions last leapt.
-	first *catalog.Catalog
 }
 
-// due returns one of some stored tables that has been dropped for longer than a period, if any has. One that may instead be of a lost
-// history counts as dropped only while the cluster is known to have no other.
-func (w *dropWatch) due(current *catalog.Catalog, stored []catalog.TableID, now time.Time, period time.Duration, hasOneHistory func() bool) (_ catalog.TableID, found bool) {
-	if w.first == nil || current.LeaptSince(w.first.Version) {
-		w.first = current
-	}
+// due returns one of some stored tables that has been dropped for longer than a period, if any has.
+func (w *dropWatch) due(current *catalog.Catalog, stored []catalog.TableID, now time.Time, period time.Duration) (_ catalog.TableID, found bool) {
 	missedAt := map[catalog.TableID]time.Time{}
 	for _, id := range stored {
-		wasOwn := id >= w.first.NextTableID || w.first.TableByID(id) != nil
-		if current.Dropped(id) && (wasOwn || !current.MayHaveSkipped(id) || hasOneHistory()) {
+		if current.Dropped(id) {
 			if missedAt[id] = w.missedAt[id]; missedAt[id].IsZero() {
 				missedAt[id] = now
 			}
@@ -54,8 +46,7 @@ func (n *Node) dropTables(ctx context.Context, ranges []replica.RangeStatus, w *
 			stored = append(stored, data.Tables()...)
 		}
 	}
-	hasOneHistory := sync.OnceValue(func() bool { return n.balancer.HasOneHistory(ctx) })
-	if id, found := w.due(current, stored, time.Now(), kept+replica.DefaultSettings().KeepStamps, hasOneHistory); found {
+	if id, found := w.due(current, stored, time.Now(), kept+replica.DefaultSettings().KeepStamps); found {
 		return n.router.DropTable(ctx, id)
 	}
 	return nil

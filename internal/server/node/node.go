@@ -78,7 +78,6 @@ type Node struct {
 	clock      *clock.System
 	meta       *meta.Client
 	metaStore  *meta.Store
-	metaLeader *meta.Leader
 	gossip     *gossip.Gossip
 	directory  *directory.Directory
 	store      *storage.Store

@@ -210,7 +210,7 @@ func (n *Node) startReplicas() (err error) {
 		Anchors: anchors, Shared: n.openSharedMemory(), TrustFiles: n.config.TrustFiles, Bootstrap: n.identity.Founding,
 		Lives: n.lives, Machine: n.lives, Finalized: n.meta.Catalog().ClusterVersion >= version.V7,
 		Scheduler: loop, Network: replicaNetwork{lanes{n.transport, transport.ReplicaKinds}},
-		Clock: n.clock, Wall: n.config.wallClock(), Cores: cpu.Cores(), Seed: rand.Uint64(), Logger: n.log, Tuning: cmp.Or(n.config.Tuning, tuning),
+		Clock: n.clock, Cores: cpu.Cores(), Seed: rand.Uint64(), Logger: n.log, Tuning: cmp.Or(n.config.Tuning, tuning),
 		HasHistory: n.segments.HasHistory,
 		OnChange:   n.rangeChanged,
 		OnEntry:    func(entry replica.Entry) { n.readReplicas.Committed(entry) },
@@ -232,7 +232,7 @@ func (n *Node) startReplicas() (err error) {
 	})
 	n.transport.Handle(transport.ReplicaKinds, func(m transport.Message) { n.host.Receive(m.From, m.Payload) })
 	n.transport.OnDisconnect(n.host.Disconnected)
-	n.metaLeader = meta.Serve(n.meta, ranges, metaLog{n.host}, n.config.wallClock())
+	meta.Serve(n.meta, ranges, metaLog{n.host})
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"shoal/internal/storage"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
@@ -20,14 +21,13 @@ const (
 // sweep gives back what is no longer needed: replicas that their ranges have dropped,
 // readings that have expired, sensors that have no others, and the data of dropped tables.
 func (n *Node) sweep(ctx context.Context) {
-	var rivals rivalWatch
 	var dropped dropWatch
 	expiry, finishedAt := newExpirer(n.ID()), time.Now()
 	var leases leaseWatch
 	for wait.Tick(ctx, sweepInterval) {
 		status, err := n.host.Status(ctx)
 		if err == nil && len(status.Ranges) > 0 {
-			err = errors.Join(n.checkReplicas(ctx, status.Ranges, &rivals), n.expire(ctx, expiry, status.Ranges),
+			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx, expiry, status.Ranges),
 				n.endLapsed(ctx, &leases, n.meta.Catalog()), n.useArchive(ctx), n.dropTables(ctx, status.Ranges, &dropped))
 		}
 		if err == nil && time.Since(finishedAt) > abandonedInterval {
@@ -74,4 +74,24 @@ func (n *Node) forgetVerdicts(ctx context.Context) error {
 		return err
 	}
 	return n.meta.ForgetVerdicts(ctx, floor)
+}
+
+// checkLeaderless shows the host what the directory says of its replicas that have no leader.
+func (n *Node) checkLeaderless(ctx context.Context, ranges []replica.RangeStatus) error {
+	for _, r := range ranges {
+		switch {
+		case r.Leader != 0:
+		case r.Range.ID == topology.MetaRange:
+			n.host.Observe(n.meta.View().Meta)
+		default:
+			known, err := n.meta.Ranges(ctx, keys.Point(r.Range.Span.Start), 1)
+			if err != nil {
+				return err
+			}
+			for _, described := range known {
+				n.host.Observe(described)
+			}
+		}
+	}
+	return nil
 }

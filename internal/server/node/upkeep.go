@@ -79,7 +79,6 @@ func (n *Node) followView(ctx context.Context) {
 		n.checkMembership(ctx, view)
 		pause := upkeepInterval
 		if n.leads(topology.MetaRange) {
-			_ = n.metaLeader.Tend(ctx) // The next round tries again.
 			n.reportDeaths(ctx, &deaths)
 			n.tendKeepers(ctx)
 			pause = gossip.ListPause(len(view.Nodes), stewardInterval)

@@ -5,6 +5,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 	"shoal/internal/values/version"
 )
@@ -29,6 +30,7 @@ type catalogEdit func(*catalog.Catalog)
 
 // finalizing lists the steps in the order in which they run.
 var finalizing = []upgradeStep{
+	{version.V7, refuseTwoHistories},
 	{version.V7, sweepGivenUp},
 	{version.V7, keepAccess},
 }
@@ -85,4 +87,16 @@ func sweepGivenUp(s Session) (catalogEdit, error) {
 // keepAccess lets the users and senders of the release before go on as they did.
 func keepAccess(s Session) (catalogEdit, error) {
 	return func(c *catalog.Catalog) { c.KeepAccess(s.Clock()) }, nil
+}
+
+// refuseTwoHistories has the operator choose one while the cluster can still go back to the release that made them.
+func refuseTwoHistories(s Session) (catalogEdit, error) {
+	ranges, err := s.Admin().Ranges(s.Context())
+	for _, r := range ranges {
+		if len(r.Diverged) > 0 {
+			return nil, sqlstate.Errorf("55000", // object_not_in_prerequisite_state
+				"range %d has two histories, and nodes %v hold the one that has stopped; choose one with shoal recover, and then finalize", r.Range.ID, r.Diverged)
+		}
+	}
+	return nil, err
 }

@@ -33,7 +33,7 @@ var (
 	textPadding = flag.Int("text-padding", 20, "the most spaces before a text")
 )
 
-// TestEveryReplicaHasWhatWasAcknowledged overlaps power cuts, kills, failed writes and slow disks with
+// TestEveryReplicaHasWhatWasAcknowledged overlaps power cuts, kills, rollbacks, failed writes and slow disks with
 // writes of every kind, expiry, purges, seals, splits, merges, moves and read replicas. It runs in real time, so no run repeats.
 func TestEveryReplicaHasWhatWasAcknowledged(t *testing.T) {
 	for run := range *runs {
@@ -154,7 +154,7 @@ func (w *world) run() {
 		w.repeat(&faults, 2*w.faultEvery, w.fault)
 	}
 	if n := w.nodes[1]; n.fragile {
-		w.repeat(&faults, time.Second, func() { w.loseDisk(n) })
+		w.repeat(&faults, time.Second, func() { pick(w.loseDisk, w.loseDisk, w.rollBackMachine)(n) })
 	}
 	time.Sleep(*duration)
 	w.calm.Store(true)
@@ -211,6 +211,9 @@ func (w *world) sweep(p *process) {
 			_ = p.store.Expire(p.ctx, pick(numbers, texts), freed)
 		}
 		for _, r := range p.ranges() {
+			if len(r.Diverged) > 0 {
+				w.fail("range %d has two histories", r.Range.ID)
+			}
 			if r.Leader == p.node.id {
 				_ = r.Data.(*storage.Range).Reclaim(p.ctx, w.clock()-min(w.clock(), 1000), func(encoded []byte) error {
 					w.count("reclamations")
@@ -350,6 +353,28 @@ func (w *world) loseDisk(n *node) {
 	n.forget()
 	n.start(false, w.sweep)
 	w.count("lost disks")
+}
+
+// rollBackMachine puts all of a node's disk back, in files that look the same. For a while it then hears only from one that has missed the same time.
+func (w *world) rollBackMachine(n *node) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	behind := pick(slices.DeleteFunc(slices.Clone(w.nodes), func(other *node) bool { return other == n })...)
+	behind.isolated.Store(true)
+	image := n.disk.CrashClone(vfs.CrashCloneCfg{})
+	time.Sleep(upTo(1500 * time.Millisecond))
+	n.stop(true)
+	w.note("node %d is rolled back, and hears only from node %d", n.id, behind.id)
+	for _, other := range w.nodes {
+		other.isolated.Store(other != n && other != behind)
+	}
+	n.disk = image
+	n.start(false, w.sweep)
+	time.Sleep(time.Second + upTo(time.Second))
+	for _, other := range w.nodes {
+		other.isolated.Store(false)
+	}
+	w.count("rolled-back machines")
 }
 
 // fault returns once it has ended.

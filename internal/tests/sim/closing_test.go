@@ -188,6 +188,12 @@ func restartEachSubset(t *testing.T, end func(_ *simulation, _ *node, noticed bo
 						if cutOff == 0 {
 							return func() {}
 						}
+						// Voters that have rebooted would wait for the one that is cut off.
+						s.after(time.Second, func() {
+							for _, n := range struck {
+								n.server.vouch()
+							}
+						})
 						return s.isolate(s.node(cutOff))
 					})
 					faults := len(struck) + min(int(cutOff), 1)

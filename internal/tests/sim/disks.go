@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"shoal/internal/replication/replica"
-	"shoal/internal/router/directory"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -23,6 +22,8 @@ const (
 	oldVolume
 	// oldStore restores an older copy of the ranges' data, or sets it aside as damaged, and leaves the log.
 	oldStore
+	// oldMachine is oldVolume while the peers that could tell are silent.
+	oldMachine
 )
 
 // loseDisks blocks the calling client until it has inflicted the run's losses. Two at
@@ -33,51 +34,18 @@ func (c *simulation) loseDisks() {
 			c.clients.sleep(c.between(0, time.Second))
 			c.healBetweenLosses()
 		}
-		c.loseDisk(loss, c.setup.length/time.Duration(len(c.setup.diskLosses)))
+		if loss == oldMachine {
+			c.rollBackMachine()
+		} else {
+			c.loseDisk(loss, c.setup.length/time.Duration(len(c.setup.diskLosses)))
+		}
 	}
 }
 
 func (c *simulation) healBetweenLosses() {
-	c.calm, c.healing, c.excusable, c.excusedAt = true, true, rejoinWait, c.now
+	c.calm, c.healing = true, true
 	c.heal()
-	c.calm, c.healing, c.excusable = false, false, 0
-}
-
-// rejoinWait is how long docs/internals/replication.md lets a restarted replica wait for a silent voter.
-const rejoinWait = 10 * time.Second
-
-// noteRejoinWait excuses the time for which a heal between two losses sits out that wait, up to one wait for each heal.
-func (c *simulation) noteRejoinWait() {
-	const interval = 10 * time.Millisecond
-	passed := c.now - c.excusedAt
-	if c.excusable == 0 || passed < interval {
-		return
-	}
-	c.excusedAt = c.now
-	if slices.ContainsFunc(c.ranges(), c.awaitsLostVoter) {
-		passed = min(passed, c.excusable)
-		c.excused, c.excusable = c.excused+passed, c.excusable-passed
-	}
-}
-
-// awaitsLostVoter reports whether a range has a voter that is gone for good and no leader, and has no majority
-// without the voters that have restarted within rejoinWait.
-func (c *simulation) awaitsLostVoter(entry directory.Entry) bool {
-	voters, lost, restarted := nodesOf(entry.Range, true), 0, 0
-	for _, id := range voters {
-		switch n := c.node(id); {
-		case n.retired:
-			lost++
-		case n.server != nil:
-			if local := n.server.host.Lookup(entry.Range.Span.Start); local != nil && local.Leader() == id {
-				return false
-			}
-			if c.now < n.server.started+rejoinWait {
-				restarted++
-			}
-		}
-	}
-	return lost > 0 && restarted > 0 && 2*(lost+restarted) >= len(voters)
+	c.calm, c.healing = false, false
 }
 
 // loseDisk strikes within about the given time, and sooner if some data is exposed.
@@ -119,7 +87,11 @@ func (c *simulation) loseDisk(loss diskLoss, within time.Duration) {
 		mixed.ranges, mixed.archive = backup.ranges, backup.archive
 		c.restore(victim, mixed)
 	case oldVolume:
-		// The promise holds only while a peer that saw the newer writes can be asked.
+		if !c.setup.unfinalized {
+			c.restore(victim, backup)
+			break
+		}
+		// Until its ranges have recorded lives, the promise holds only while a peer that saw the newer writes can be asked.
 		c.calm = true
 		for c.faults > 0 {
 			c.clients.sleep(10 * time.Millisecond)
@@ -229,7 +201,7 @@ func (c *simulation) heal() {
 }
 
 // healed reports whether the keepers answer, and every voter of every range is at the range's
-// generation, with all of its history and no change under way.
+// generation, with all of its history, no suspicion and no change under way.
 func (c *simulation) healed() bool {
 	held := map[topology.NodeID][]replica.RangeStatus{}
 	for _, n := range c.nodes {
@@ -244,7 +216,7 @@ func (c *simulation) healed() bool {
 		voters := nodesOf(entry.Range, true)
 		for _, id := range voters {
 			if len(voters) < voterCount || !slices.ContainsFunc(held[id], func(r replica.RangeStatus) bool {
-				return sameVersion(r.Range, entry.Range) && r.Complete && !r.Lost && r.Leader != 0 && !r.Busy
+				return sameVersion(r.Range, entry.Range) && r.Complete && !r.Lost && !r.Suspect && r.Leader != 0 && !r.Busy
 			}) {
 				return false
 			}

@@ -17,7 +17,7 @@ func allFaults() []fault {
 		(*simulation).isolate, (*simulation).cutOneWay, (*simulation).cutAtRandom, (*simulation).storm,
 		(*simulation).slowNetwork, (*simulation).slowDisk, (*simulation).skewTimer, (*simulation).stepWall,
 		(*simulation).stopMeta, (*simulation).changeLead, (*simulation).changeLead, (*simulation).stopNode, (*simulation).failDisk,
-		(*simulation).stallDisks, (*simulation).killSome,
+		(*simulation).stallDisks, (*simulation).killSome, (*simulation).killProcesses,
 	}
 }
 
@@ -160,20 +160,28 @@ func (c *simulation) pauseNode(victim *node) func() {
 
 // cut blocks the links that choose returns true for.
 func (c *simulation) cut(choose func(from, to topology.NodeID) bool) func() {
+	return c.block(c.cuts, "links", choose)
+}
+
+func (c *simulation) cutReplicas(choose func(from, to topology.NodeID) bool) func() {
+	return c.block(c.replicaCuts, "the replicas' links", choose)
+}
+
+func (c *simulation) block(cuts map[link]int, what string, choose func(from, to topology.NodeID) bool) func() {
 	var links []link
 	for _, from := range c.nodes {
 		for _, to := range c.nodes {
 			if from != to && choose(from.id, to.id) {
 				links = append(links, link{from.id, to.id})
-				c.cuts[link{from.id, to.id}]++
+				cuts[link{from.id, to.id}]++
 			}
 		}
 	}
-	c.logf("links %v are cut", links)
+	c.logf("%s %v are cut", what, links)
 	return func() {
-		c.logf("links %v heal", links)
+		c.logf("%s %v heal", what, links)
 		for _, healed := range links {
-			c.cuts[healed]--
+			cuts[healed]--
 		}
 	}
 }

@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"shoal/internal/system/life"
-	"shoal/internal/values/topology"
 )
 
 // machine is the life.Machine of a server. Its uptime follows the server's timer, and the world's time between servers.
@@ -32,13 +30,4 @@ func (s *server) openLives() {
 		n.lives++
 		return uint64(n.id)<<32 | n.lives<<1
 	}})
-}
-
-// vouchIfAwaitingLost is the operator, who vouches for a node only if it waits for one that is gone for good.
-// No other node's disk is rolled back before that has been replaced.
-func (s *server) vouchIfAwaitingLost() {
-	if slices.ContainsFunc(s.clock.Awaited(), func(id topology.NodeID) bool { return s.cluster.node(id).retired }) {
-		s.cluster.logf("the operator vouches for node %d", s.node.id)
-		s.clock.Vouch(s.lives.Current())
-	}
 }

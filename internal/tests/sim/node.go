@@ -113,8 +113,6 @@ type server struct {
 	router       *router.Router
 	directory    *directory.Directory
 	place        *place
-	// started is the world's time of the start.
-	started time.Duration
 	// views counts the views that the router has opened.
 	views int
 	// routerMessages counts those that the router has sent.
@@ -128,7 +126,7 @@ type server struct {
 }
 
 func (c *simulation) start(n *node) {
-	s := &server{process: newProcess(c.world), cluster: c, node: n, started: c.now}
+	s := &server{process: newProcess(c.world), cluster: c, node: n}
 	if n.server = s; n.shared == nil {
 		n.shared = new(make(sharedMemory, 128))
 	}
@@ -152,8 +150,8 @@ func (s *server) open() (err error) {
 		Node: n.id, Store: &store{server: s}, FS: n.disk.log, Dir: "log", Shared: n.shared, Bootstrap: n.id == 1,
 		Lives: s.lives, Machine: s.lives, Anchors: replica.Anchors{Last: n.memory.LogNote().Read(), Kept: []replica.Anchor{n.memory.LogNote()}},
 		Identify:  func(string) (wal.FileIdentity, error) { return wal.FileIdentity{Inode: n.disk.inode}, nil },
-		Scheduler: steps{s}, Clock: s.clock, Wall: func() time.Time { return time.UnixMicro(clockEnv{s}.Wall()) },
-		Network: replicaPort{port{from: s, receive: func(to *server, from topology.NodeID, frame []byte) { to.host.Receive(from, frame) }}},
+		Scheduler: steps{s}, Clock: s.clock, Finalized: !c.setup.unfinalized || c.finalized,
+		Network: replicaPort{port{from: s, receive: (*server).receiveFrame}},
 		Seed:    s.random.Uint64(), Logger: s.logger(), Tuning: c.setup.tuning,
 		HasHistory: hasHistory,
 		OnEntry:    func(entry replica.Entry) { s.readReplicas.Committed(entry) },
@@ -181,6 +179,12 @@ func (s *server) open() (err error) {
 	s.router.SetLarge(c.setup.patientPosts > 0)
 	s.After(observeInterval, s.observe)
 	return nil
+}
+
+func (s *server) receiveFrame(from topology.NodeID, frame []byte) {
+	if s.cluster.replicaCuts[link{from, s.node.id}] == 0 {
+		s.host.Receive(from, frame)
+	}
 }
 
 func (s *server) scheduler() tasks { return tasks{s.process} }
@@ -224,15 +228,18 @@ const observeInterval = time.Second
 // observe does what a node does now and then with the meta range's knowledge.
 func (s *server) observe() {
 	s.After(observeInterval, s.observe)
-	s.vouchIfAwaitingLost()
 	c := s.cluster
 	if c.metaOutages > 0 {
 		return
 	}
 	s.clock.Adopt(c.keepers)
 	s.host.Inspect(func(status replica.Status) {
+		s.endWaits(status.Ranges)
 		for _, held := range status.Ranges {
-			if entry, found := c.published.Lookup(held.Range.Span.Start); found && held.MayLearnFrom(entry.Range, s.node.id) && !held.Range.Span.Empty() {
+			if len(held.Diverged) > 0 {
+				c.failf("range %d has two histories, of which nodes %v hold one", held.Range.ID, held.Diverged)
+			}
+			if entry, found := c.published.Lookup(held.Range.Span.Start); found && held.Leader == 0 && !held.Range.Span.Empty() {
 				s.host.Observe(entry.Range)
 			}
 		}

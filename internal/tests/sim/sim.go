@@ -39,6 +39,8 @@ type Report struct {
 	Reads, Writes         int
 	Splits, Merges, Moves int
 	Faults, DiskLosses    int
+	// Rollbacks counts the disk losses that no peer could expose, and Vouches the times that an operator had to end a wait.
+	Rollbacks, Vouches int
 	// CatchUps counts the snapshots that left a replica that had fallen behind without some history,
 	// and RecentOnlyReads the views that were opened on any replica in that state.
 	CatchUps, RecentOnlyReads int
@@ -115,6 +117,8 @@ type setup struct {
 	patientPosts float64
 	// catalogPause, unless it is 0, adds a client that changes the catalog that often. No seed draws it.
 	catalogPause time.Duration
+	// unfinalized starts the replicas at cluster version 6. Most such runs finalize at some time.
+	unfinalized bool
 	// recentReadings, unless it is 0, bounds the readings of a sensor that are not archived.
 	recentReadings int
 }
@@ -136,9 +140,10 @@ func drawSetup(w *world) setup {
 		following: drawFollowing(w), hotSpots: w.chance(0.7),
 	}
 	for range pick(w, 0, 0, 0, 1, 1, 3) {
-		s.diskLosses = append(s.diskLosses, pick(w, emptyDisk, oldFiles, oldVolume, oldStore))
+		s.diskLosses = append(s.diskLosses, pick(w, emptyDisk, oldFiles, oldVolume, oldStore, oldMachine, oldMachine))
 	}
-	if len(s.diskLosses) > 1 {
+	s.unfinalized = w.chance(0.2) && !slices.Contains(s.diskLosses, oldMachine)
+	if len(s.diskLosses) > 1 || slices.Contains(s.diskLosses, oldMachine) {
 		// Healing under load needs history to come faster than it is made.
 		s.tuning.HistoryBytesPerSecond = max(s.tuning.HistoryBytesPerSecond, 64<<10)
 	}
@@ -170,7 +175,8 @@ type simulation struct {
 	stalledUntil time.Duration
 
 	weather weather
-	cuts    map[link]int
+	// cuts counts the faults that block each link, and replicaCuts those that block only the replicas' frames.
+	cuts, replicaCuts map[link]int
 	// refuseMessage and loseMessage, if set, choose messages of the router that are not sent, or never arrive.
 	refuseMessage func(message []byte) error
 	loseMessage   func(message []byte) bool
@@ -178,8 +184,8 @@ type simulation struct {
 	onExposure func(holders []topology.NodeID)
 	// wounded is set from the start, and from each disk loss, until the cluster has healed.
 	wounded bool
-	// excused is the time for which heals have had to wait for lost voters, as of excusedAt. excusable is what is left for this heal.
-	excused, excusable, excusedAt time.Duration
+	// finalized is set once a run that began unfinalized has reached version 7.
+	finalized bool
 	// sealing is set while the keepers are being replaced.
 	sealing bool
 	// parcels holds the snapshots that have been exported.
@@ -211,7 +217,7 @@ type simulation struct {
 func newSimulation(seed uint64, trace io.Writer) *simulation {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace}
 	return &simulation{
-		world: w, clients: tasks{newProcess(w)}, cuts: map[link]int{}, wounded: true,
+		world: w, clients: tasks{newProcess(w)}, cuts: map[link]int{}, replicaCuts: map[link]int{}, wounded: true,
 		catalog: newCatalog(), published: directory.New(nil), publishedTerms: map[topology.RangeID]uint64{},
 		lastRange: topology.FirstDeviceRange, record: record{changeBegan: map[uint64]int{}},
 	}
@@ -255,31 +261,24 @@ func (c *simulation) play(script func()) (err error) {
 	return nil
 }
 
-// asClient runs body as a client, and fails the run unless it ends in time. What noteRejoinWait excuses does not count.
+// asClient runs body as a client, and fails the run unless it ends in time.
 func (c *simulation) asClient(complaint string, body func()) {
 	ended := false
 	c.clients.Go(func() {
 		body()
 		ended = true
 	})
-	for limit := c.setup.length + recoveryLimit; limit > 0; {
-		before := c.excused
-		if c.runUntil(limit, func() bool { c.noteRejoinWait(); return ended }) {
-			return
-		} else if c.failure != nil {
-			break
-		}
-		limit = c.excused - before
+	if !c.runUntil(c.setup.length+recoveryLimit, func() bool { return ended }) {
+		c.failf("%s%s", complaint, c.describeReplicas())
 	}
-	c.failf("%s%s", complaint, c.describeReplicas())
 }
 
 func (c *simulation) describeReplicas() (text string) {
 	for _, s := range c.servers() {
 		s.host.Inspect(func(status replica.Status) {
 			for _, held := range status.Ranges {
-				text += fmt.Sprintf("\nnode %d: %s: leader %d, term %d, applied %d of %d, closed %d, complete %v, lost %v, busy %v", s.node.id,
-					describe(held.Range), held.Leader, held.Term, held.Applied, held.LastIndex, held.Closed, held.Complete, held.Lost, held.Busy)
+				text += fmt.Sprintf("\nnode %d: %s: leader %d, term %d, applied %d of %d, closed %d, complete %v, lost %v, busy %v, suspect %v, wait %v", s.node.id,
+					describe(held.Range), held.Leader, held.Term, held.Applied, held.LastIndex, held.Closed, held.Complete, held.Lost, held.Busy, held.Suspect, held.Wait)
 			}
 		})
 	}
@@ -363,6 +362,9 @@ func (c *simulation) torment() {
 	}
 	if s.absences {
 		c.keepDoing(s.length/20, c.keepAway)
+	}
+	if s.unfinalized && c.chance(0.7) {
+		c.after(c.between(0, s.length), c.finalize)
 	}
 	began := c.now
 	c.loseDisks()

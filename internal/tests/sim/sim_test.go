@@ -73,6 +73,8 @@ func (r *Report) add(other Report) {
 	r.FeederSwitches += other.FeederSwitches
 	r.Faults += other.Faults
 	r.DiskLosses += other.DiskLosses
+	r.Rollbacks += other.Rollbacks
+	r.Vouches += other.Vouches
 	r.CatchUps += other.CatchUps
 	r.RecentOnlyReads += other.RecentOnlyReads
 	r.HubReads += other.HubReads

@@ -28,7 +28,7 @@ type Catalog struct {
 	Users          map[string]*User
 	Tokens         map[string]*Token
 	Settings       Settings
-	// Skipped has the last few spans of ids that were never given out. It needs cluster version 6, and is replaced, not changed.
+	// Skipped has the spans of ids that release 0.5.0 left to a history which the meta range may have lost. It is never changed.
 	Skipped []IDSpan `json:",omitzero"`
 	// Retentions has those of the tables in which anything expires, or has expired.
 	Retentions map[TableID]Retention

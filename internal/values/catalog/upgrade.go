@@ -15,6 +15,14 @@ const upgradedID TableID = 1 << 27
 // Issued reports whether the catalog or an earlier version gave out an id.
 func (c *Catalog) Issued(id TableID) bool { return id&^upgradedID < c.NextTableID }
 
+// IDSpan is the table ids from From to below To.
+type IDSpan struct{ From, To TableID }
+
+// Dropped reports whether the data under an id may be deleted. That of a lost history may not, since an operator can still choose it.
+func (c *Catalog) Dropped(id TableID) bool {
+	return c.Issued(id) && c.TableByID(id) == nil && !slices.ContainsFunc(c.Skipped, func(s IDSpan) bool { return s.From <= id && id < s.To })
+}
+
 // firstClusterVersion is that of the catalogs of meta formats 2 and 3, which name none.
 const firstClusterVersion = 5
 
