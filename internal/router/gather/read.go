@@ -356,6 +356,10 @@ func (j *readJob) overdue(now time.Duration) bool {
 	if c := j.callFor(j.trouble.Start); c != nil && (c.heard > c.sent || now < j.giveUpAt(now)+deadline.Grace) {
 		return false
 	}
+	// One that was handed back learns of an outage only from the refusals of others, which may have begun a little later.
+	if j.request.CutOff && !j.outage {
+		return j.settled(now) || now >= j.giveUpAt(now)+deadline.Grace
+	}
 	return j.settled(now) || now >= j.giveUpAt(now)
 }
 
