@@ -353,6 +353,9 @@ func (b *binder) settle(p *pending, wanted types.Type) plan.Expr {
 	if !quoted && wanted == types.Float8 {
 		return b.settle(p, types.Numeric)
 	}
+	if quoted && p.stored && wanted == types.Regclass {
+		return &plan.Call{Func: input, Args: []plan.Expr{b.storedRelation(p.Const)}, Type: wanted}
+	}
 	if input.Volatility != builtin.Immutable && wanted != types.Interval {
 		return &plan.Call{Func: input, Args: []plan.Expr{p.Const}, Type: wanted}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sql/plan"
 	"shoal/internal/sql/system"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -88,6 +89,14 @@ func (b *binder) checkNotKept(at int32, schema, name string) {
 		b.failWithHint(at, pgerrcode.FeatureNotSupported, "Write "+schema+"."+pgcatalog.QuoteIdentifier(name)+".",
 			"a view cannot rely on search_path to find %q", name)
 	}
+}
+
+// storedRelation gives a regclass in a stored text the schema that the default path leads to, since the session reads it.
+func (b *binder) storedRelation(name plan.Const) plan.Const {
+	if parts, _ := pgcatalog.SplitIdentifier(name.Value.Text()); len(parts) == 1 && pgcatalog.Lookup("", parts[0]) == nil && b.source.Path != (pgcatalog.SearchPath{}) {
+		name.Value = types.NewText(pgcatalog.PublicSchema + "." + name.Value.Text())
+	}
+	return name
 }
 
 // checkDatabase passes a stored or restored text, which may be from before the database in a name counted.
