@@ -109,7 +109,7 @@ func expectWhole(t *testing.T, found statemachine.Recovered) {
 	check(t, found.Damage)
 	r := found.Data.(*Range)
 	expectCount(t, r, 1, epoch, plantReadings)
-	if rows := must(numbers(r, 1, nil)); len(rows) != plantRows || !r.History().Complete() {
+	if rows := must(numbers(r, 1, nil)); len(rows) != plantRows || !r.OldHistory().Complete() {
 		t.Fatalf("range %d has %d rows, or lacks history", r.id, len(rows))
 	}
 }
@@ -167,7 +167,7 @@ func TestReplicasWithDifferentDamagedBlocksMendEachOther(t *testing.T) {
 		found := recoverAll(t, disk)
 		expectWhole(t, found[1])
 		r := found[0].Data.(*Range)
-		if _, err := countFrom(r, 1, epoch); err == nil || r.history.Settle() == nil || r.History().Complete() {
+		if _, err := countFrom(r, 1, epoch); err == nil || r.history.Settle() == nil || r.OldHistory().Complete() {
 			t.Fatal("a replica that has lost a block answers without it")
 		}
 		replicas = append(replicas, r)
@@ -200,7 +200,7 @@ func TestNoDamageToAStoresFilesIsServedOrStopsItForGood(t *testing.T) {
 				t.Fatalf("byte %d of %s: %v", at, name, err)
 			}
 			for _, found := range recoverAll(t, disk) {
-				if found.Damage == nil && found.Data.History().Complete() {
+				if found.Damage == nil && found.Data.(*Range).OldHistory().Complete() {
 					expectWhole(t, found)
 				}
 			}

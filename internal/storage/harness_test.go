@@ -97,10 +97,10 @@ func stage(t testing.TB, from statemachine.Export, to *Store, id topology.RangeI
 
 // pull fills a range's history from a peer, and returns the bytes that the peer sent.
 func pull(t testing.TB, r, peer *Range) (bytes int) {
-	for want := r.History().Want(); want != nil; want = r.History().Want() {
-		piece, err := peer.History().Serve(want)
+	for want := r.OldHistory().Want(); want != nil; want = r.OldHistory().Want() {
+		piece, err := peer.OldHistory().Serve(want)
 		check(t, err)
-		check(t, r.History().Fill(piece))
+		check(t, r.OldHistory().Fill(piece))
 		bytes += len(piece)
 	}
 	return bytes

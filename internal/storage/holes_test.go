@@ -16,7 +16,6 @@ import (
 	"shoal/internal/storage/legacy"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/wire"
 )
 
@@ -51,8 +50,8 @@ func holedRange(t *testing.T, block int) (*Range, *vfs.MemFS) {
 
 // pullOnce returns the error that ends one pass over a range's first gap.
 func pullOnce(r, peer *Range) (err error) {
-	for want := r.History().Want(); want != nil && err == nil; want = r.History().Want() {
-		err = r.History().Fill(must(peer.History().Serve(want)))
+	for want := r.OldHistory().Want(); want != nil && err == nil; want = r.OldHistory().Want() {
+		err = r.OldHistory().Fill(must(peer.OldHistory().Serve(want)))
 	}
 	return err
 }
@@ -95,13 +94,13 @@ func TestAHoleInAnOlderFolderIsFoundAndMended(t *testing.T) {
 	r, disk := holedRange(t, 1)
 	left, right := splitAt(reopen(t, disk, r)[0], deviceB)
 	check(t, save(left))
-	if _, err := countFrom(left, 1, math.MinInt64); !errors.Is(err, scan.ErrHistoryMissing) || left.History().Complete() || !left.history.Holed() {
+	if _, err := countFrom(left, 1, math.MinInt64); !errors.Is(err, scan.ErrHistoryMissing) || left.OldHistory().Complete() || !left.history.Holed() {
 		t.Fatalf("reading over a hole gave %v", err)
 	}
 	expectCount(t, right, 1, math.MinInt64, archivedCount/2)
 
 	alike, _ := holedRange(t, 1)
-	if err := pullOnce(left, alike); !errors.Is(err, statemachine.ErrHole) {
+	if err := pullOnce(left, alike); !errors.Is(err, legacy.ErrHole) {
 		t.Fatalf("a pull from a peer with the same hole gave %v", err)
 	}
 	other, _ := holedRange(t, 2)
@@ -115,7 +114,7 @@ func TestAPullThatLeavesAHoleIsNotComplete(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	empty := newWhole(t, disk)
 	r := stage(t, source.Export(), empty.store, 1, keyspace.Everything).Install(nil, []statemachine.Range{empty}, ignore).(*Range)
-	if err := pullOnce(r, source); !errors.Is(err, statemachine.ErrHole) || r.History().Complete() {
+	if err := pullOnce(r, source); !errors.Is(err, legacy.ErrHole) || r.OldHistory().Complete() {
 		t.Fatalf("the pull gave %v", err)
 	}
 	mended := reopen(t, disk, r)[0]
@@ -125,25 +124,21 @@ func TestAPullThatLeavesAHoleIsNotComplete(t *testing.T) {
 
 }
 
-func TestAHoleThatNoVoterCanFillRefusesOnlyWhatMayBeInIt(t *testing.T) {
+func TestAHoleThatNoVoterCanFillLastsUntilItsReadingsExpire(t *testing.T) {
 	r, disk := holedRange(t, 1)
 	later := keyspace.PartitionStart(epoch) + 3<<keyspace.PartitionShift
 	appendReadings(r, 2, steady(deviceA, later, 3000))
 	check(t, save(r))
 	expectRefusal := func(from int64) {
 		t.Helper()
-		if r.history.Settle() == nil || r.History().Complete() {
+		if r.history.Settle() == nil || r.OldHistory().Complete() || !r.history.Bereft() {
 			t.Fatal("the hole was given up")
 		}
-		if _, err := countFrom(r, 2, from); !sqlstate.Is(err, sqlstate.Unavailable) {
+		if _, err := countFrom(r, 2, from); !errors.Is(err, scan.ErrHistoryMissing) {
 			t.Fatalf("reading over the hole gave %v", err)
 		}
-		expectCount(t, r, 2, later, 3000)
 	}
 	expectRefusal(math.MinInt64)
-	if held := r.history.Held(); held.Check(legacy.Sensor{Table: readingsTable, Device: deviceB}, math.MinInt64) != nil || held.Check(legacy.Sensor{Table: readingsTable + 1, Device: deviceA}, math.MinInt64) != nil {
-		t.Error("another device or table is refused too")
-	}
 	// The audit excuses a rollup that has lost a block to a retention, though the missing block is not due yet.
 	cutoff := keyspace.BlockTime(archiveKeys(t, r, readingsTable)[0]) + 1
 	check(t, r.store.Expire(t.Context(), readingsTable, cutoff))
@@ -153,9 +148,10 @@ func TestAHoleThatNoVoterCanFillRefusesOnlyWhatMayBeInIt(t *testing.T) {
 	}
 	expectRefusal(cutoff)
 	check(t, r.store.Expire(t.Context(), readingsTable, later))
-	if err := r.history.Settle(); err != nil || !r.History().Complete() {
+	if err := r.history.Settle(); err != nil || !r.OldHistory().Complete() {
 		t.Errorf("the hole outlives its readings: %v", err)
 	}
+	expectCount(t, r, 2, later, 3000)
 }
 
 func TestAHoleInAnOlderFolderIsFoundBesideExpiredReadings(t *testing.T) {
@@ -215,6 +211,20 @@ func TestAHoleThatNoCountCanShowIsMendedFromAPeer(t *testing.T) {
 	}
 }
 
+func TestADoubtThatAnEarlierReleaseExcusedIsADoubtAgain(t *testing.T) {
+	r, disk := archivedRange(t)
+	extent := wire.AppendInt(wire.AppendUint(keys.AppendSpan(nil, r.span), 1), math.MinInt64)
+	doubtedAndExcused := wire.AppendBool(wire.AppendBool(keyspace.Runs{}.Append(extent), true), true)
+	check(t, r.store.db.Set(keyspace.RangeKey(keyspace.KindHole, r.id), doubtedAndExcused, pebble.Sync))
+	r = reopen(t, disk, r)[0]
+	if _, err := countFrom(r, 1, math.MinInt64); !errors.Is(err, scan.ErrHistoryMissing) || !IsHoled(r) {
+		t.Fatalf("reading gave %v", err)
+	}
+	intact, _ := archivedRange(t)
+	check(t, r.history.Mend(intact.history.Serve))
+	expectCount(t, r, 1, math.MinInt64, archivedCount)
+}
+
 func TestWhatTheFirstReleasesRetentionFreedIsNoHole(t *testing.T) {
 	r, disk := archivedRange(t)
 	first := archiveKeys(t, r, readingsTable)[0]
@@ -228,7 +238,7 @@ func TestWhatTheFirstReleasesRetentionFreedIsNoHole(t *testing.T) {
 			// The only voter has nobody to compare its keys with.
 			check(t, r.history.Settle())
 		}
-		if hole := findHole(r); hole != nil || !r.History().Complete() {
+		if hole := findHole(r); hole != nil || !r.OldHistory().Complete() {
 			t.Fatalf("the audit finds %v", hole)
 		}
 		if _, err := countFrom(r, 1, math.MinInt64); err != nil {

@@ -19,9 +19,9 @@ import (
 // pullGap goes through a range's first gap, and reports whether a hole is left.
 func pullGap(t *testing.T, r, peer *Range) (holed bool) {
 	t.Helper()
-	for want := r.History().Want(); want != nil; want = r.History().Want() {
-		err := r.History().Fill(must(peer.History().Serve(want)))
-		if errors.Is(err, statemachine.ErrHole) {
+	for want := r.OldHistory().Want(); want != nil; want = r.OldHistory().Want() {
+		err := r.OldHistory().Fill(must(peer.OldHistory().Serve(want)))
+		if errors.Is(err, legacy.ErrHole) {
 			return true
 		}
 		check(t, err)
@@ -35,7 +35,7 @@ func rescuedPlant(t *testing.T, nth int) *Range {
 	flipAt(t, disk, "data/pebble", inBlockOf(t, disk, 0, nth))
 	check(t, rescue(t, disk))
 	r := recoverAll(t, disk)[0].Data.(*Range)
-	if r.History().Complete() || !r.history.Damaged() {
+	if r.OldHistory().Complete() || !r.history.Holed() {
 		t.Fatal("the range does not know of its loss")
 	}
 	return r
@@ -68,7 +68,7 @@ func TestALossIsKnownEvenIfTheAuditFindsNothing(t *testing.T) {
 func TestANewReplicaInheritsALossAndNeverGivesItUp(t *testing.T) {
 	source := rescuedPlant(t, 40)
 	r := newReplicaOf(t, source)
-	if !pullGap(t, r, source) || !pullGap(t, r, rescuedPlant(t, 40)) || r.history.Settle() == nil || r.History().Complete() {
+	if !pullGap(t, r, source) || !pullGap(t, r, rescuedPlant(t, 40)) || r.history.Settle() == nil || r.OldHistory().Complete() {
 		t.Fatal("the new replica goes on without the lost block")
 	}
 	if pullGap(t, r, rescuedPlant(t, 170)) {
@@ -80,7 +80,7 @@ func TestANewReplicaInheritsALossAndNeverGivesItUp(t *testing.T) {
 func TestALossEndsWithItsTable(t *testing.T) {
 	r := rescuedPlant(t, 40)
 	expect(t, r, 2, command.Change{Kind: command.DropTable, Table: readingsTable, Span: r.span}, command.Done)
-	if err := r.history.Settle(); err != nil || !r.History().Complete() {
+	if err := r.history.Settle(); err != nil || !r.OldHistory().Complete() {
 		t.Errorf("the hole stays: %v", err)
 	}
 }
@@ -112,7 +112,7 @@ func TestATableOfPebbleThatIsShortOrMissingIsDamageThatARescueMends(t *testing.T
 			t.Fatalf("missing %t: opening gave %v and %v", missing, s, err)
 		}
 		check(t, rescue(t, disk))
-		if ranges := recoverAll(t, disk); len(ranges) != 3 || ranges[0].Damage != nil || ranges[0].Data.History().Complete() {
+		if ranges := recoverAll(t, disk); len(ranges) != 3 || ranges[0].Damage != nil || ranges[0].Data.(*Range).OldHistory().Complete() {
 			t.Errorf("missing %t: the rescue left %v", missing, ranges)
 		}
 	}
@@ -136,7 +136,7 @@ func TestALossCoversNoTableOfRowsAndNoLaterTime(t *testing.T) {
 		if r.history.Settle() == nil {
 			t.Fatal("the loss was given up")
 		}
-		if end(r); r.history.Settle() != nil || !r.History().Complete() {
+		if end(r); r.history.Settle() != nil || !r.OldHistory().Complete() {
 			t.Error("the loss outlives all the readings that were archived")
 		}
 	}

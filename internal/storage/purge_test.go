@@ -24,7 +24,7 @@ func purgeAsBefore(r *Range, through topology.Stamp) error {
 	batch, err := s.db.NewBatch(), s.writer.Submit(writer.NewJob(nil))()
 	for _, table := range v.contents.tables {
 		err = errors.Join(err, eachCorrectedLayer(v, table, func(id layerID, row *corrections.Row, layer int) {
-			if r.sealed.Holds(id.device) || !r.History().Complete() {
+			if r.sealed.Holds(id.device) || !r.OldHistory().Complete() {
 				return
 			}
 			for _, dead := range row.Dead(layer, through) {

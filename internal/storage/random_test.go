@@ -493,7 +493,7 @@ func (w *world) snapshot(n *node, r *Range) {
 	}
 	check(w.t, await(func(done func(error)) { n.ranges[i] = staged.Install(w.state(), replaces, done).(*Range) }))
 	pull(w.t, n.ranges[i], peer)
-	if !n.ranges[i].History().Complete() {
+	if !n.ranges[i].OldHistory().Complete() {
 		w.t.Fatal("history is incomplete, and nothing is wanted")
 	}
 }

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/disk"
@@ -160,7 +158,7 @@ func (r *Range) editGroups() group.Index {
 }
 
 // History implements statemachine.Range.
-func (r *Range) History() statemachine.History { return r.history }
+func (r *Range) History() statemachine.History { return legacy.Pull{History: r.history} }
 
 // Apply implements statemachine.Range.
 func (r *Range) Apply(stamp topology.Stamp, encoded []byte) []byte {
@@ -358,9 +356,7 @@ func (r *Range) Merge(neighbour statemachine.Range, part statemachine.Part, done
 // Drop implements statemachine.Range.
 func (r *Range) Drop(done func(error)) {
 	j := writer.NewJob(done)
-	if slices.ContainsFunc(r.discard(j), legacy.Gap.IsUncompared) {
-		j.Fills = append(j.Fills, func(*pebble.Batch) error { return r.store.old.KeepUncompared() })
-	}
+	r.discard(j)
 	j.Sweep(func() error {
 		return r.store.db.DeleteRuns([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, r.span)
 	})

@@ -75,7 +75,6 @@ func (s *Store) recover() ([]statemachine.Recovered, error) {
 		recovered[i] = statemachine.Recovered{Part: record.Part, Data: r, Damage: record.damage}
 	}
 	s.writer.Measure()
-	s.old.ReportUncompared()
 	return recovered, s.old.CheckOldHistory(recovered)
 }
 

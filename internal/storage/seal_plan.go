@@ -46,32 +46,6 @@ func (r *Range) Unsealed(span keys.Span) (total series.Unsealed) {
 	return total
 }
 
-// Holed reports whether the replica may lack some of the history that is still in Pebble.
-func (r *Range) Holed() bool { return r.history.Holed() }
-
-// NextToMigrate returns the first span whose history is still in Pebble, or its front if it has over some bytes, and about
-// its size. It is empty if there is none. A front ends where a group starts.
-func (r *Range) NextToMigrate(most int64) (span keys.Span, bytes int64) {
-	contents := r.published.Load()
-	span = r.span
-	for _, done := range contents.sealed.Copy().Spans {
-		if done.Start > span.Start {
-			span.End = done.Start
-			break
-		}
-		span.Start = done.End
-	}
-	groups := contents.groups.Overlapping(span)
-	each := r.pebbleBytes.Load() / int64(max(len(contents.groups), 1))
-	for _, e := range groups {
-		if bytes >= most && e.Start > span.Start {
-			return keys.Span{Start: span.Start, End: e.Start}, bytes
-		}
-		bytes += each + e.Bytes.Load()
-	}
-	return span, bytes
-}
-
 // NextMerges returns the step that each table's segments call for, if any. Readings that were deleted at or below a stamp may go.
 // A step that frees none waits unless it fits in room, which may be nil.
 func (r *Range) NextMerges(room func() int64, purged topology.Stamp, retention func(catalog.TableID) time.Duration) (steps []sealed.Merge, _ error) {

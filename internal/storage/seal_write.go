@@ -140,7 +140,7 @@ func (all omissions) list() []command.Omission {
 }
 
 func (u *unsealed) read(ctx context.Context, r *Range) error {
-	// Even an excused doubt: a silent voter may have blocks that this replica lacks.
+	// Another voter may have blocks that this replica lacks, also where memory has all that it knows of.
 	if !r.Sealed().Covers(u.terms.Cut.Span) && r.history.Holed() {
 		return scan.ErrHistoryMissing
 	}

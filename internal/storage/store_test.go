@@ -61,17 +61,17 @@ func TestNewReplicaServesRecentWindowsFirst(t *testing.T) {
 	appendReadings(source, 1, steady(deviceA, epoch, count))
 	old := newWhole(t, fs)
 	r := stage(t, source.Export(), old.store, 1, keyspace.Everything).Install(nil, []statemachine.Range{old}, ignore).(*Range)
-	check(t, r.History().Fill(must(source.History().Serve(r.History().Want()))))
+	check(t, r.OldHistory().Fill(must(source.OldHistory().Serve(r.OldHistory().Want()))))
 
 	r = reopen(t, fs, r)[0]
 	expectCount(t, r, 1, epoch+(count-180)*5*second, 180)
-	if _, err := countFrom(r, 1, math.MinInt64); !errors.Is(err, scan.ErrHistoryMissing) || r.History().Complete() {
+	if _, err := countFrom(r, 1, math.MinInt64); !errors.Is(err, scan.ErrHistoryMissing) || r.OldHistory().Complete() {
 		t.Fatalf("reading missing history gave %v", err)
 	}
-	if _, err := r.History().Serve(r.History().Want()); err == nil {
+	if _, err := r.OldHistory().Serve(r.OldHistory().Want()); err == nil {
 		t.Fatal("a replica served history that it lacks")
 	}
-	if _, err := newWhole(t, vfs.NewMem()).History().Serve(r.History().Want()); err == nil {
+	if _, err := newWhole(t, vfs.NewMem()).OldHistory().Serve(r.OldHistory().Want()); err == nil {
 		t.Fatal("a replica that is behind served history")
 	}
 	left, right := splitAt(r, deviceB)
@@ -96,20 +96,20 @@ func TestAReplicaThatFellBehindLooksOnlyAtBlocksThatAreNewToIt(t *testing.T) {
 		check(t, await(func(done func(error)) {
 			r = stage(t, source.Export(), r.store, 1, keyspace.Everything).Install(nil, []statemachine.Range{r}, done).(*Range)
 		}))
-		return len(r.History().Want())
+		return len(r.OldHistory().Want())
 	}
 	for _, both := range []*Range{source, r} {
 		appendReadings(both, 1, append(steady(deviceA, epoch, count), steady(deviceB, epoch, 2000)...))
 	}
 	catchUp()
-	if !r.History().Complete() {
+	if !r.OldHistory().Complete() {
 		t.Fatal("a replica that missed nothing lacks history")
 	}
 
 	// The second snapshot comes before the first one's history.
 	for round := range int64(2) {
 		appendReadings(source, 2, steady(deviceA, epoch+(count+round*more)*5*second, more))
-		if bytes := catchUp(); bytes > 100 || r.History().Complete() {
+		if bytes := catchUp(); bytes > 100 || r.OldHistory().Complete() {
 			t.Fatalf("the want has %d bytes", bytes)
 		}
 	}

@@ -12,6 +12,44 @@ import (
 	"shoal/internal/values/keys"
 )
 
+// OldHistory returns what the range has in Pebble from a release up to 0.3.0.
+func (r *Range) OldHistory() *legacy.History { return r.history }
+
+// IsMigrated reports whether a replica's data has no such history. That of the meta range has none.
+func IsMigrated(data any) bool {
+	r, ok := data.(*Range)
+	return !ok || r.Sealed().Covers(r.span)
+}
+
+// IsHoled reports whether a replica's data may lack some of that history.
+func IsHoled(data any) bool {
+	r, ok := data.(*Range)
+	return ok && r.history.Holed()
+}
+
+// NextToMigrate returns the first span whose history is still in Pebble, or its front if it has over some bytes, and about
+// its size. It is empty if there is none. A front ends where a group starts.
+func (r *Range) NextToMigrate(most int64) (span keys.Span, bytes int64) {
+	contents := r.published.Load()
+	span = r.span
+	for _, done := range contents.sealed.Copy().Spans {
+		if done.Start > span.Start {
+			span.End = done.Start
+			break
+		}
+		span.Start = done.End
+	}
+	groups := contents.groups.Overlapping(span)
+	each := r.pebbleBytes.Load() / int64(max(len(contents.groups), 1))
+	for _, e := range groups {
+		if bytes >= most && e.Start > span.Start {
+			return keys.Span{Start: span.Start, End: e.Start}, bytes
+		}
+		bytes += each + e.Bytes.Load()
+	}
+	return span, bytes
+}
+
 // unmigrated is a range as package legacy needs it.
 type unmigrated struct{ *Range }
 
@@ -86,18 +124,4 @@ func (b *batch) deadIn(column target, slot series.Slot) (corrections.DeadTimes, 
 		return nil, err
 	}
 	return s.AllDead[layer], nil
-}
-
-func (r unmigrated) ForgetCached() {
-	// What an older reader puts back may be extended by a newer one, so the first round is not enough.
-	for range 2 {
-		r.store.pins.awaitOpen(r.span)
-		for _, e := range r.published.Load().groups {
-			for _, t := range e.Layout.Load().Tables() {
-				for _, column := range t.Columns {
-					r.store.caches.Forget(column)
-				}
-			}
-		}
-	}
 }

@@ -13,7 +13,6 @@ import (
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
-	"shoal/internal/storage/legacy"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/rowtxn"
 	"shoal/internal/storage/series"
@@ -53,7 +52,7 @@ type View struct {
 	// flattenings is from before contents.
 	flattenings *flatteningLink
 	source      *Range
-	held        legacy.Held
+	lacksBlocks bool
 	// from is the start of the window that was read last.
 	from int64
 
@@ -101,7 +100,7 @@ func (r *Range) Open(read Read) (*View, error) {
 	}
 	v.store, v.known, v.task, v.blocks.view = s, read.Known, read.Task, v
 	v.sealing = read.sealing
-	v.source, v.held = r, r.history.Held()
+	v.source, v.lacksBlocks = r, !r.history.Complete() && !IsMigrated(r)
 	v.flattenings = s.flattenings.end.Load()
 	v.contents, v.whole, v.rangeSpan, v.prefetched = r.published.Load(), read.Span == r.span, r.span, 0
 	if err := s.Err(); err != nil {

@@ -56,12 +56,11 @@ func (c *blockCursor) newest() (_ *pebble.Iterator, err error) {
 
 // Seek implements series.History.
 func (c *blockCursor) Seek(slot series.Slot, window scan.Window, newest int64, backward bool) error {
-	sensor := c.at(slot)
-	if err := c.view.held.Check(sensor, window.From); err != nil {
-		return err
+	if c.view.lacksBlocks {
+		return scan.ErrHistoryMissing
 	}
 	iterator, err := c.newest()
-	c.cursor.Seek(iterator, sensor, window, newest, backward)
+	c.cursor.Seek(iterator, c.at(slot), window, newest, backward)
 	return cmp.Or(err, c.view.checkUnexpired(c.table))
 }
 

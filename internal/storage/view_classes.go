@@ -80,7 +80,7 @@ func (c *blockCursor) Await(done <-chan struct{}, patience time.Duration) {
 
 // HeldFrom implements series.History.
 func (c *blockCursor) HeldFrom() int64 {
-	if c.view.held.Partial {
+	if c.view.lacksBlocks {
 		return math.MaxInt64
 	}
 	return math.MinInt64

@@ -38,8 +38,6 @@ type RangeStatus struct {
 	Silent []topology.NodeID
 	// Awaited lists the missing voters that the range waits for, because others cannot prove their disks current.
 	Awaited []topology.NodeID
-	// Holed says that every voter which answers lacks some archived readings, so that reads of them are refused.
-	Holed bool
 	// Diverged lists the members that hold committed writes which the range has lost.
 	Diverged []topology.NodeID
 	// ReadReplicas are the nodes that keep a copy for their own reads, in order.

@@ -160,8 +160,6 @@ func (r *RangeStatus) problem(up map[topology.NodeID]topology.Node, zones int, n
 		return fmt.Sprintf("no majority: %d of %d voters are live%s", live, voters, lacking), true
 	case len(r.Awaited) > 0:
 		return fmt.Sprintf("waits for %s: %d of %d voters are live, but not all can prove their disks current", nameNodes(r.Awaited), live, voters), true
-	case r.Holed:
-		return fmt.Sprintf("%d of %d voters are live, and each lacks some archived readings, so reads of those are refused; if that lasts, see shoal recover", live, voters), false
 	case r.Leader == 0:
 		return "no leader", false
 	case live < wanted:

@@ -63,7 +63,7 @@ func isHeld(r backend.RangeStatus, before, after map[topology.NodeID]holdings) b
 		}
 		if member.Role.Votes() {
 			voters++
-			if seen, found := after[member.Node].find(r.Range); found && seen.Whole && !seen.Doubted && seen.Status.Applied >= led.LastIndex {
+			if seen, found := after[member.Node].find(r.Range); found && seen.Whole && seen.Status.Applied >= led.LastIndex {
 				sound++
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/directory"
+	"shoal/internal/storage"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -18,8 +19,6 @@ type sighting struct {
 	Status          backend.RangeStatus
 	Term, LastIndex uint64
 	Whole           bool
-	// Holed says that it lacks some archived readings, even if it is Whole, and Doubted that it may.
-	Holed, Doubted bool
 }
 
 // holdings is one node's answer to a survey.
@@ -33,7 +32,7 @@ func holdingsOf(node topology.NodeID, status replica.Status) holdings {
 	for _, local := range status.Ranges {
 		held.Sightings = append(held.Sightings, sighting{
 			Status: backend.RangeStatus{Range: local.Range, Diverged: local.Diverged, Applied: local.Applied},
-			Term:   local.Term, LastIndex: local.LastIndex, Whole: local.Complete && !local.Lost, Holed: local.Holed, Doubted: local.Doubted,
+			Term:   local.Term, LastIndex: local.LastIndex, Whole: local.Complete && !local.Lost && !storage.IsHoled(local.Data),
 		})
 		if local.Wait != nil {
 			held.Sightings[len(held.Sightings)-1].Status.Awaited = local.Wait.Missing
@@ -48,11 +47,6 @@ func (h holdings) lacks(r *topology.Range) bool {
 		own := seen.Status.Range
 		return seen.Whole && (own.ID == r.ID || !r.Span.Empty() && own.Span.Covers(r.Span))
 	})
-}
-
-// holed reports whether the node's replica of a range lacks some archived readings.
-func (h holdings) holed(id topology.RangeID) bool {
-	return slices.ContainsFunc(h.Sightings, func(seen sighting) bool { return seen.Holed && seen.Status.Range.ID == id })
 }
 
 // Lacks reports whether a node with that status has no whole and working replica of a range.
@@ -134,7 +128,6 @@ func (b *Balancer) survey(ctx context.Context) ([]backend.RangeStatus, map[topol
 		status := leaders[r.ID].Status
 		r.Span, status.Range, status.Diverged = span, &r, slices.Compact(slices.Sorted(slices.Values(diverged[r.ID])))
 		status.Applied, status.Awaited = applied[version{r.ID, r.Generation}], slices.Compact(slices.Sorted(slices.Values(awaited[r.ID])))
-		intact := false
 		for _, member := range r.Replicas {
 			held, answered := answers[member.Node]
 			if !member.Role.Votes() {
@@ -144,13 +137,10 @@ func (b *Balancer) survey(ctx context.Context) ([]backend.RangeStatus, map[topol
 				status.Silent = append(status.Silent, member.Node)
 				continue
 			}
-			lacks, holed := held.lacks(&r), held.holed(r.ID)
-			if lacks {
+			if held.lacks(&r) {
 				status.Lacking = append(status.Lacking, member.Node)
 			}
-			status.Holed, intact = status.Holed || holed, intact || !lacks && !holed
 		}
-		status.Holed = status.Holed && !intact
 		ranges = append(ranges, status)
 	}
 	if metaRange != nil {

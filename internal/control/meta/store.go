@@ -14,12 +14,13 @@ import (
 	"shoal/internal/system/durable"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 	"shoal/internal/values/wire"
 )
 
 // formatVersion covers the saved range, the saved View, and commands in the log.
 // Commands from oldestFormat to lastGobFormat are gob.
-const formatVersion, lastGobFormat, oldestFormat = 4, 3, 2
+const formatVersion, lastGobFormat, oldestFormat = version.MetaFormat, 3, 2
 
 const exportChunkBytes = 1 << 20
 

@@ -19,7 +19,7 @@ type Copy struct {
 	// Complete says that it holds the range's whole history. Otherwise it lacks none before LacksSince, in Unix microseconds.
 	Complete   bool
 	LacksSince int64
-	// Holed, Bereft and Halted are as in replica.RangeStatus. One that is Holed is not Complete.
+	// Holed and Bereft are as in legacy.History, and Halted as in replica.RangeStatus. One that is Holed is not Complete.
 	Holed, Bereft, Halted bool
 	// OutOfDate says that it is on a disk that was restored from an older copy.
 	OutOfDate bool

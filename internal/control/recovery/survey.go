@@ -16,6 +16,7 @@ import (
 	"shoal/internal/control/segments"
 	"shoal/internal/network/transport"
 	"shoal/internal/replication/replica"
+	"shoal/internal/storage"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
@@ -114,8 +115,9 @@ func (s service) list(ctx context.Context, q question) (holdings, error) {
 		held.Doubt = "it is starting, or saving a replica"
 	}
 	for i, r := range slices.Concat(status.Ranges, status.Remnants) {
-		c := Copy{Range: r.Range, Node: held.Node, LastTerm: r.LastTerm, LastIndex: r.LastIndex, Complete: r.Complete && !r.Holed, OutOfDate: r.Lost, Broken: r.Broken, Diverged: len(r.Diverged) > 0}
-		c.Holed, c.Bereft, c.Halted, c.Remnant = r.Holed, r.Bereft, r.Halted, i >= len(status.Ranges)
+		holed := storage.IsHoled(r.Data)
+		c := Copy{Range: r.Range, Node: held.Node, LastTerm: r.LastTerm, LastIndex: r.LastIndex, Complete: r.Complete && !holed, OutOfDate: r.Lost, Broken: r.Broken, Diverged: len(r.Diverged) > 0}
+		c.Holed, c.Bereft, c.Halted, c.Remnant = holed, holed && r.Data.(*storage.Range).OldHistory().Bereft(), r.Halted, i >= len(status.Ranges)
 		c.Absorbs, c.Frozen, c.Thawing = r.Absorbs, r.Frozen, r.Thawing
 		if data, ok := r.Data.(statemachine.Revivable); ok {
 			c.LacksSince = data.LacksSince()

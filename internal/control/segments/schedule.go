@@ -163,7 +163,7 @@ func (s *Service) measure(all schedule) {
 func (all schedule) backlog(limit int64) *Backlog {
 	b := &Backlog{Limit: limit}
 	for _, p := range all {
-		if b.Add(p.total); !p.data.Sealed().Covers(p.Span) {
+		if b.Add(p.total); !storage.IsMigrated(p.data) {
 			b.Unmigrated++
 		}
 	}
@@ -177,10 +177,7 @@ func (all schedule) backlog(limit int64) *Backlog {
 
 // dueJobs returns the fullest first.
 func (s *Service) dueJobs(all schedule, backlog *Backlog) (due []sealJob) {
-	var migrations []sealJob
-	migrating := false
 	for _, p := range all {
-		migrating = migrating || p.running && p.migrates
 		if !p.leads || p.running || time.Now().Before(p.retry) {
 			continue
 		}
@@ -188,8 +185,9 @@ func (s *Service) dueJobs(all schedule, backlog *Backlog) (due []sealJob) {
 		switch span, bytes := p.data.NextToMigrate(s.config.Tuning.SealBytes); {
 		case p.total.Bytes > 0 && time.Since(p.since) >= age:
 			due = append(due, sealJob{p.led, p.fullest, p.most.Bytes, urgent})
-		case !span.Empty() && s.canMigrate(p.led):
-			migrations = append(migrations, sealJob{p.led, span, bytes, false})
+		case !span.Empty() && !storage.IsHoled(p.data):
+			// The node serves no client until these are done.
+			due = append(due, sealJob{p.led, span, bytes, true})
 		case !p.data.Sealed().Copy().Cut.Span.Empty():
 			due = append(due, sealJob{led: p.led})
 		}
@@ -197,16 +195,7 @@ func (s *Service) dueJobs(all schedule, backlog *Backlog) (due []sealJob) {
 	slices.SortFunc(due, func(a, b sealJob) int {
 		return cmp.Compare(all[b.ID].total.Overdue+b.bytes, all[a.ID].total.Overdue+a.bytes)
 	})
-	// A migration takes long, so only one runs at a time.
-	if migrating {
-		return due
-	}
-	return append(migrations[:min(len(migrations), 1)], due...)
-}
-
-// canMigrate reports whether all of a range's voters may be able to vouch for its history.
-func (s *Service) canMigrate(r led) bool {
-	return !r.data.Holed() && s.allUp(votersOf(r.Range))
+	return due
 }
 
 // sealAge returns how long a range goes between seals, on a node that has some replicas.

@@ -75,18 +75,13 @@ func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes i
 	output := &output{Service: s, task: task, bytes: bytes}
 	seal, digest, err := r.data.WriteUnsealed(task, terms, s.unusedThrough(), output)
 	if task.Pause(); err == nil {
-		// Raft makes the voters' memory the same. Their history in Pebble may differ, so all must vouch for that.
-		needed := (len(voters) + 1) / 2
-		if !r.data.Sealed().Covers(span) {
-			needed = len(voters)
-		}
 		// A voter that is up gets time to differ, unless writers may soon wait for the seal.
 		patience := s.lifetime(bytes) / 2
 		grace := patience / 4
 		if urgent || !s.allUp(voters) {
 			grace = min(time.Since(began), s.config.Tuning.Step)
 		}
-		err = s.awaitAgreement(ctx, r.ID, digest, votes, needed, patience, grace)
+		err = s.awaitAgreement(ctx, r.ID, digest, votes, (len(voters)+1)/2, patience, grace)
 	}
 	if err != nil {
 		return err

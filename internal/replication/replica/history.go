@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -31,8 +30,6 @@ type historyTransfer struct {
 	// nextAt is when the next piece may be asked for.
 	nextAt  time.Duration
 	serving int
-	// searches has an entry for each replica with a hole.
-	searches map[topology.RangeID]*holeSearch
 }
 
 type historyPull struct {
@@ -43,8 +40,6 @@ type historyPull struct {
 	// source was asked, and has until deadline. That is 0 while background work has the pull.
 	source   topology.NodeID
 	deadline time.Duration
-	// mending says that the pull is of a hole.
-	mending bool
 }
 
 // counts reports whether a replica may help to commit an entry. If one that lacks
@@ -66,9 +61,7 @@ func (r *replica) limitAcknowledgement(m *raftpb.Message) *raftpb.Message {
 
 // reviewHistory notes whether a running replica holds all history.
 func (r *replica) reviewHistory() {
-	// In this order, a hole that is being mended shows in one or the other.
-	r.complete = r.host.history.standsDespiteHole(r) || r.holed() == nil && r.data.History().Complete()
-	r.complete = r.complete && !r.halted()
+	r.complete = r.data.History().Complete() && !r.halted()
 	if r.complete && r.withheld != nil {
 		r.deliver(r.withheld)
 		r.withheld = nil
@@ -97,12 +90,9 @@ func (t *historyTransfer) tick() {
 	if r == nil || h.now < t.nextAt {
 		return
 	}
-	p := &historyPull{number: h.random.Uint64(), r: r, data: r.data, mending: r.holed() != nil}
+	p := &historyPull{number: h.random.Uint64(), r: r, data: r.data}
 	t.pull = p
 	h.tickQuickly()
-	if t.settleHole(p) {
-		return
-	}
 	var want []byte
 	history := p.data.History()
 	h.background(func() { want = history.Want() }, func() { t.ask(p, want) })
@@ -112,8 +102,7 @@ func (t *historyTransfer) tick() {
 func (t *historyTransfer) nextToPull() (next *replica) {
 	h := t.host
 	for _, r := range h.ordered {
-		_, holed := t.searches[r.id]
-		if (!r.complete || holed) && h.now >= r.pullAt && r.usable() && (!holed || t.canMend(r)) && r.state.members.withID(r.self).needsHistory() &&
+		if !r.complete && h.now >= r.pullAt && r.usable() && r.state.members.withID(r.self).needsHistory() &&
 			(next == nil || r.role().Votes() && !next.role().Votes()) {
 			next = r
 		}
@@ -127,9 +116,6 @@ func (t *historyTransfer) ask(p *historyPull, want []byte) {
 	h := t.host
 	r := p.r
 	sources := slices.DeleteFunc(r.state.members.without(h.node), func(m member) bool { return !h.liveness.live(m.Node) })
-	if p.mending {
-		sources, _ = t.unasked(r)
-	}
 	if want == nil || len(sources) == 0 || !p.current() {
 		t.endPull(p, false)
 		return
@@ -186,8 +172,7 @@ func (t *historyTransfer) handleAnswer(m *message) {
 	p.deadline = 0
 	var err error
 	h.background(func() { err = history.Fill(piece) }, func() {
-		t.noteMending(p, err)
-		if err != nil && !errors.Is(err, statemachine.ErrHole) && p.current() {
+		if err != nil && p.current() {
 			h.logger.Warn("could not store a piece of history", "range", p.r.id, "error", err)
 		}
 		t.endPull(p, err == nil)

@@ -25,7 +25,6 @@ type Local struct {
 	leader    atomic.Uint32
 	stranded  atomic.Bool
 	lagging   atomic.Bool
-	bereft    atomic.Bool
 	reads     atomic.Uint64
 	// pins is held for writing while retired is set or oldest is raised.
 	pins    sync.RWMutex
@@ -61,9 +60,6 @@ func (l *Local) Wait() *Wait { return l.wait.Load() }
 
 // Lagging reports whether the range has closed far more than this replica has, so that another would answer sooner.
 func (l *Local) Lagging() bool { return l.lagging.Load() }
-
-// Bereft is as in RangeStatus.
-func (l *Local) Bereft() bool { return l.bereft.Load() }
 
 // Closed returns the stamp at or below which no write is still to be applied.
 func (l *Local) Closed() topology.Stamp { return topology.Stamp(l.closed.Load()) }

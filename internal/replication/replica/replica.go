@@ -551,7 +551,6 @@ func (r *replica) tick() {
 		wait := r.wait()
 		r.local.wait.Store(wait)
 		r.local.stranded.Store(!r.counts() || wait != nil || h.liveness.lacksMajority(r.state.members))
-		r.local.bereft.Store(h.history.askedAll(r))
 	}
 	r.writes.expire()
 	r.answers.tick()

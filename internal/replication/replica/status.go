@@ -51,11 +51,6 @@ type RangeStatus struct {
 	Data statemachine.Range
 	// Complete says that the replica holds all history.
 	Complete bool
-	// Holed says that it lacks some archived readings, though it may count as Complete for want of a better
-	// replica. Bereft says that no live voter has them.
-	Holed, Bereft bool
-	// Doubted says that it is Holed, or has yet to compare its archived readings with a silent voter's.
-	Doubted bool
 	// Halted says that an operator is recovering the range. See Host.Halt.
 	Halted bool
 	// CatchingUp says that it votes, but is no part of a majority until it is Complete.
@@ -151,8 +146,7 @@ func (r *replica) status() RangeStatus {
 		}
 	}
 	if r.condition == running {
-		status.Holed, status.Bereft, status.Halted = r.hasOpenHole(), r.host.history.askedAll(r), r.halted()
-		status.Doubted = r.holed() != nil
+		status.Halted = r.halted()
 		status.Absorbs, status.Frozen, status.Thawing = r.mayAbsorb(), r.state.frozen, r.state.frozen && r.knowsOfAbort()
 	}
 	if r.usable() {

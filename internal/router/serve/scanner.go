@@ -155,9 +155,6 @@ func (s *scanner) refuse(span keys.Span, lasting *sqlstate.Error) {
 func (s *scanner) blameReplica(err error, at held) bool {
 	span := at.span
 	switch coded := sqlstate.From(err); {
-	case errors.Is(err, scan.ErrHistoryMissing) && at.local.Bereft():
-		s.refuse(span, sqlstate.Errorf(sqlstate.Unavailable, "range %d may lack some archived readings, and no voter that is up can supply them "+
-			"or rule that out; start any that is down, or ask for later times", at.local.Range.ID))
 	case errors.Is(err, errBehind), errors.Is(err, storage.ErrRetired), errors.Is(err, scan.ErrHistoryMissing):
 		s.refuse(span, nil)
 	case errors.Is(err, storage.ErrTooOld):

@@ -11,7 +11,6 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
-	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 	"shoal/internal/values/version"
 )
@@ -25,17 +24,9 @@ type Rows interface {
 // rowsPatience is how long a range of rows may be down before the migration goes on without it.
 const rowsPatience = 30 * time.Second
 
-func (m *Migration) leadsMeta() bool {
-	local := m.config.Host.LookupID(topology.MetaRange)
-	return local != nil && local.Leader() == m.config.Transport.Self()
-}
-
 // raiseVersion is the last step.
 func (m *Migration) raiseVersion(ctx context.Context) error {
-	active := m.config.Meta.Catalog().ClusterVersion
-	if active == 0 || active >= version.V6 {
-		return nil
-	}
+	active := m.version()
 	stored, err := m.storedKinds(ctx)
 	if err == nil || m.unreadSince.IsZero() {
 		m.unreadSince = time.Now()
@@ -47,7 +38,7 @@ func (m *Migration) raiseVersion(ctx context.Context) error {
 		return fmt.Errorf("all tables of rows to be read once: %w", err)
 	}
 	raise := func(c *catalog.Catalog) error {
-		if c.ClusterVersion != active {
+		if c.ClusterVersion >= version.V6 {
 			return errors.New("another node has set it")
 		}
 		for _, table := range c.Tables {

@@ -23,9 +23,12 @@ const (
 )
 
 // Ready returns nil if the node can take a snapshot, is doing its share of the clock's
-// work, has every replica that the ranges count on it or its zone for, with its history, and holds no range that lacks a majority or some readings.
+// work, has every replica that the ranges count on it or its zone for, with its history, and holds no range that lacks a majority.
 // None of its voters is suspect. It may then be sent clients, and the next node may be restarted or rebooted.
 func (n *Node) Ready(ctx context.Context) error {
+	if err := n.migration.Pending(); err != nil {
+		return errors.Join(n.Err(), err)
+	}
 	err := n.checkReady(ctx)
 	if err == nil || n.Err() != nil {
 		return err
@@ -37,7 +40,7 @@ func (n *Node) Ready(ctx context.Context) error {
 }
 
 func (n *Node) checkReady(ctx context.Context) error {
-	if err := errors.Join(n.Err(), n.checkCertificate(), n.migration.Pending()); err != nil {
+	if err := errors.Join(n.Err(), n.checkCertificate()); err != nil {
 		return err
 	}
 	if _, err := n.router.Snapshot(ctx); err != nil {
@@ -61,10 +64,6 @@ func (n *Node) checkReady(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if i := slices.IndexFunc(status.Ranges, func(r replica.RangeStatus) bool { return r.Bereft }); i >= 0 {
-			r := status.Ranges[i].Range
-			return fmt.Errorf("range %d (%v) lacks some archived readings that no live voter has; start any that is down, or give them up with shoal recover", r.ID, r.Span)
-		}
 		if status.Unverified || status.Stopped || slices.ContainsFunc(status.Ranges, n.isBehind) || slices.ContainsFunc(status.Arriving, n.isAwaitedBy) {
 			return errCatchingUp
 		}
@@ -86,7 +85,7 @@ func errNoMajority(r *topology.Range) error {
 
 func (n *Node) isBehind(r replica.RangeStatus) bool {
 	own, _ := r.Range.ReplicaOn(n.ID())
-	return r.Suspect && own.Role.Votes() || r.Lost || r.CatchingUp || r.Holed || r.LastIndex > r.Applied+maxReadyLag || n.isAwaitedBy(r.Range)
+	return r.Suspect && own.Role.Votes() || r.Lost || r.CatchingUp || r.LastIndex > r.Applied+maxReadyLag || n.isAwaitedBy(r.Range)
 }
 
 // isAwaitedBy reports whether a range is short of voters until this node's learner has caught up.
@@ -133,7 +132,7 @@ func (n *Node) nodes() []backend.NodeStatus {
 func rangesLackingVoters(status replica.Status, nodes []backend.NodeStatus) int {
 	var ranges []backend.RangeStatus
 	for _, r := range status.Ranges {
-		seen := backend.RangeStatus{Range: r.Range, Leader: r.Leader, Diverged: r.Diverged, Holed: r.Bereft}
+		seen := backend.RangeStatus{Range: r.Range, Leader: r.Leader, Diverged: r.Diverged}
 		for _, member := range r.Members {
 			if !member.Live || !member.Complete {
 				seen.Lacking = append(seen.Lacking, member.Node)

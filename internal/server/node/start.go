@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/control/balance"
 	"shoal/internal/control/gossip"
 	"shoal/internal/control/meta"
@@ -84,7 +85,7 @@ func (n *Node) start(ctx context.Context) error {
 	}
 	recovery.Serve(n.transport, n.host, n.meta, n.engine, n.segments, n)
 	recovery.ServeVouching(n.transport, n.host, n.meta, n.lives)
-	n.migration = migrate.New(migrate.Config{Transport: n.transport, Meta: n.meta, Host: n.host, Rows: n.engine, Log: n.log, Skip: n.config.Unmigrated})
+	n.migration = migrate.New(migrate.Config{Transport: n.transport, Meta: n.meta, Host: n.host, Rows: n.engine, Wait: n.describeWait, Log: n.log, Skip: n.config.Unmigrated})
 	recovery.ServeSweeps(n.transport, n.router, n.copies)
 	hubs := n.newHubChooser()
 	if n.identity.Founding {
@@ -94,6 +95,9 @@ func (n *Node) start(ctx context.Context) error {
 	}
 	n.transport.Listen(n.peerPort.open())
 	n.onClose(n.transport.Close)
+	if err := n.migration.Survey(ctx); err != nil {
+		return err
+	}
 	n.background(n.healthy, n.migration.Run)
 	n.startUpkeep(isNew, hubs)
 	if err := n.startServers(hubs); err != nil {
@@ -211,7 +215,7 @@ func (n *Node) startReplicas() (err error) {
 		Lives: n.lives, Machine: n.lives, Finalized: n.meta.Catalog().ClusterVersion >= version.V7,
 		Scheduler: loop, Network: replicaNetwork{lanes{n.transport, transport.ReplicaKinds}},
 		Clock: n.clock, Cores: cpu.Cores(), Seed: rand.Uint64(), Logger: n.log, Tuning: cmp.Or(n.config.Tuning, tuning),
-		HasHistory: n.segments.HasHistory,
+		HasHistory: n.hasHistory,
 		OnChange:   n.rangeChanged,
 		OnEntry:    func(entry replica.Entry) { n.readReplicas.Committed(entry) },
 		OnVerdict:  func(epoch replica.Epoch) { n.clock.Judge(uint64(epoch)) },
@@ -234,6 +238,11 @@ func (n *Node) startReplicas() (err error) {
 	n.transport.OnDisconnect(n.host.Disconnected)
 	meta.Serve(n.meta, ranges, metaLog{n.host})
 	return nil
+}
+
+// hasHistory implements replica.Config.HasHistory. A range keeps its voters until it is migrated, since any may have the only copy of a block.
+func (n *Node) hasHistory(r *topology.Range, data statemachine.Range, node topology.NodeID) bool {
+	return (storage.IsMigrated(data) || n.config.Unmigrated) && n.segments.HasHistory(r, data, node)
 }
 
 func (n *Node) rangeChanged(update replica.Update) {

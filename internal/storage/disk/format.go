@@ -9,11 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/values/version"
 )
 
 // FormatVersion covers the keys and values in Pebble, checkpoint files, and what
 // replicas send each other.
-const FormatVersion = 5
+const FormatVersion = version.StoreFormat
 
 // oldestFormat is the first that is still read.
 const oldestFormat = 2

@@ -1,8 +1,6 @@
 package legacy
 
 import (
-	"errors"
-	"io/fs"
 	"math"
 	"runtime"
 	"slices"
@@ -11,12 +9,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/contract/statemachine"
-	"shoal/internal/storage/checkpoint"
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/expiry"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/writer"
-	"shoal/internal/system/durable"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/wire"
 )
@@ -47,7 +43,7 @@ func (s *Store) CheckOldHistory(recovered []statemachine.Recovered) error {
 	var checking errgroup.Group
 	checking.SetLimit(runtime.GOMAXPROCS(0))
 	for _, each := range recovered {
-		if h, ok := each.Data.History().(*History); ok && each.Damage == nil {
+		if h, ok := each.Data.History().(Pull); ok && each.Damage == nil {
 			checking.Go(h.checkAll)
 		}
 	}
@@ -76,50 +72,4 @@ func (h *History) checkAll() error {
 	h.complete.Store(false)
 	h.save(j)
 	return h.store.Writer.Submit(j)()
-}
-
-// A voter that is silent may have the only copy of a block in a doubted hole. Its range cannot wait for it, so the
-// others excuse their doubts: they answer, and take its blocks when it returns. If it has been replaced by then,
-// nobody asks it, so it keeps its files before it drops the replica.
-
-const uncomparedName = "uncompared"
-
-// excuse is for a hole in which an audit has found nothing.
-func (h *History) excuse(hole Gap) error {
-	h.store.Options.Logger.Warn("a replica goes on without comparing its archived readings with a silent voter's, and does so when that returns", "range", h.id)
-	return h.advance(writer.NewJob(nil), hole, nil, &Gap{span: hole.span, appends: hole.appends, hole: true, doubted: true, excused: true})
-}
-
-// IsUncompared reports whether a replica that is dropped with the gap may have blocks that no other has.
-func (g Gap) IsUncompared() bool { return g.doubted && !g.excused && len(g.lost) == 0 }
-
-// KeepUncompared links all of the store's files into a folder, once. That holds every range that is dropped later too.
-// It belongs to the writer's goroutine.
-func (s *Store) KeepUncompared() error {
-	files, kept := s.Options.FS, s.Options.FS.PathJoin(s.Options.Dir, uncomparedName)
-	if _, err := files.Stat(kept); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	draft := kept + ".new"
-	if err := errors.Join(files.RemoveAll(draft), disk.LinkFiles(files, files.PathJoin(s.Options.Dir, checkpoint.FolderName), files.PathJoin(draft, checkpoint.FolderName))); err != nil {
-		return err
-	}
-	err := s.Db.Checkpoint(files.PathJoin(draft, disk.PebbleName), pebble.WithFlushedWAL())
-	if err := errors.Join(err, s.Db.Err(), durable.SyncDir(files, files.PathJoin(draft, checkpoint.FolderName)), durable.SyncDir(files, draft)); err != nil {
-		return err
-	}
-	if err := errors.Join(files.Rename(draft, kept), durable.SyncDir(files, s.Options.Dir)); err != nil {
-		return err
-	}
-	s.ReportUncompared()
-	return nil
-}
-
-// ReportUncompared warns of that folder, if there is one.
-func (s *Store) ReportUncompared() {
-	kept := s.Options.FS.PathJoin(s.Options.Dir, uncomparedName)
-	if _, err := s.Options.FS.Stat(kept); err == nil {
-		s.Options.Logger.Warn("this node lost replicas after an upgrade before their archived readings were compared with the other voters'; "+
-			"it keeps its files as they were, in case an earlier release left some readings only here; delete the folder if you miss none", "folder", kept)
-	}
 }

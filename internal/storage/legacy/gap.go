@@ -27,9 +27,6 @@ type Gap struct {
 	// doubted says that a hole may have blocks which are not among lost, and which the audit may not see. unproven says
 	// that some blocks before from came from a peer which could not settle that, so the next hole is doubted.
 	doubted, unproven bool
-	// excused says that a majority has found nothing in a doubted hole, so the range answers as if it had none. unexcused says
-	// that some blocks before from came from a peer whose doubt was not, so the next hole is excused only if this one is.
-	excused, unexcused bool
 }
 
 func readGaps(db *disk.DB, kind byte, id topology.RangeID) (gaps []Gap, _ error) {
@@ -60,11 +57,18 @@ func (g Gap) appendRecord(dst []byte) []byte {
 
 // appendLoss appends what a hole is known or feared to lack.
 func (g Gap) appendLoss(dst []byte) []byte {
-	return wire.AppendBool(wire.AppendBool(g.lost.Append(dst), g.doubted), g.excused)
+	return wire.AppendBool(wire.AppendBool(g.lost.Append(dst), g.doubted), false)
 }
 
+// readLoss skips the last flag, by which releases up to 0.5.0 excused a doubt without a silent voter. The doubt stands.
 func (g *Gap) readLoss(in *wire.Reader) {
-	g.lost, g.doubted, g.excused = keyspace.ReadRuns(in), in.Bool(), in.Bool()
+	g.lost, g.doubted, _ = keyspace.ReadRuns(in), in.Bool(), in.Bool()
+}
+
+// rewound returns the gap as it was before its pull began.
+func (g Gap) rewound() Gap {
+	g.from, g.unmet, g.unproven = nil, nil, false
+	return g
 }
 
 func readExtent(in *wire.Reader) Gap {

@@ -4,16 +4,14 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"shoal/internal/contract/scan"
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/writer"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
-// History is a range's statemachine.History. Replicas archive the same blocks under the same
+// History is a range's blocks. Replicas archive the same blocks under the same
 // keys, so a range asks for a run of keys and names those in it that it has.
 type History struct {
 	store    *Store
@@ -23,10 +21,8 @@ type History struct {
 	complete atomic.Bool
 	// holed says that the only gap is a hole.
 	holed atomic.Bool
-	// damaged says that the hole has lost keys.
-	damaged atomic.Bool
-	// settled, once no voter can fill the hole, covers all that the range lacks.
-	settled atomic.Pointer[Gap]
+	// bereft says that no voter can fill the hole.
+	bereft atomic.Bool
 	// flushed is a count of appends whose old blocks have all gone to the archive.
 	flushed atomic.Uint64
 
@@ -43,32 +39,6 @@ func NewHistory(store *Store, owner Range, id topology.RangeID, span keys.Span) 
 	return h
 }
 
-// Held says which blocks a range is sure to have.
-type Held struct {
-	// Partial says that any may be missing. Otherwise hole, if set, covers those that are.
-	Partial bool
-	hole    *Gap
-	id      topology.RangeID
-}
-
-// Held returns what is on disk now.
-func (h *History) Held() Held {
-	hole := h.settled.Load()
-	return Held{hole == nil && !h.Complete() && !h.owner.Contents().Sealed.Covers(h.span), hole, h.id}
-}
-
-// Check fails unless all of a sensor's blocks are there that end at or after a time.
-func (h Held) Check(sensor Sensor, from int64) error {
-	if h.Partial {
-		return scan.ErrHistoryMissing
-	}
-	if h.hole != nil && h.hole.hides(sensor.Table, sensor.Device, from) {
-		return sqlstate.Errorf(sqlstate.Unavailable, "range %d has lost some archived readings of %s, and no voter has them; "+
-			"ask for later times, or give them up with shoal recover", h.id, h.hole.span)
-	}
-	return nil
-}
-
 // Begin gives a new range its share of some gaps, and has j save them. If wasComplete is
 // false, the blocks that closed earlier gaps may not be durable before j is.
 func (h *History) Begin(j *writer.Job, gaps []Gap, wasComplete bool) {
@@ -77,8 +47,7 @@ func (h *History) Begin(j *writer.Job, gaps []Gap, wasComplete bool) {
 		switch g.span = g.span.Intersect(h.span); {
 		case g.span.Empty():
 		case g.hole:
-			g.from, g.unmet, g.unproven, g.unexcused = nil, nil, false, false
-			holes = withHole(holes, g)
+			holes = withHole(holes, g.rewound())
 		default:
 			h.gaps = append(h.gaps, g)
 		}
@@ -121,9 +90,8 @@ var gapKinds = [...]byte{keyspace.KindMissing, keyspace.KindHole}
 
 // show tells readers of gaps that are on disk.
 func (h *History) show(gaps []Gap) {
-	h.complete.Store(len(gaps) == 0 || gaps[0].excused)
-	h.settled.Store(nil)
-	h.damaged.Store(len(gaps) > 0 && len(gaps[len(gaps)-1].lost) > 0)
+	h.complete.Store(len(gaps) == 0)
+	h.bereft.Store(false)
 	h.holed.Store(len(gaps) > 0 && gaps[0].hole)
 }
 
@@ -140,5 +108,5 @@ func (h *History) Load() error {
 	return nil
 }
 
-// Complete implements statemachine.History.
-func (h *History) Complete() bool { return h.complete.Load() }
+// Complete reports whether the range durably has all its blocks. It never waits.
+func (h *History) Complete() bool { return h.complete.Load() || h.holed.Load() && !h.Holed() }

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/writer"
 	"shoal/internal/values/catalog"
@@ -20,24 +19,40 @@ import (
 // from serving a peer's pull, since the peer checks as well.
 //
 // The counts prove nothing where a retention or a purge may have taken blocks. A range that may have a hole there
-// is doubted, until it has compared its keys with a replica that is sure of its own, or with every voter. While some
-// are silent, the doubt is only excused: see doubt.go.
+// is doubted, until it has compared its keys with a replica that is sure of its own, or with every voter.
 
-var _ statemachine.Mender = (*History)(nil)
+// ErrHole means that some blocks are missing still, after a pull or when every voter has been asked.
+var ErrHole = errors.New("some archived readings are missing")
 
-// Holed implements statemachine.Mender.
-func (h *History) Holed() bool { return h.holed.Load() }
+// Holed reports whether the range lacks a hole, and nothing else. One that has been sealed since needs no blocks. It never waits.
+func (h *History) Holed() bool { return h.holed.Load() && !h.owner.Contents().Sealed.Covers(h.span) }
 
-var errUnmended = errors.New("no voter has some archived readings")
+// Bereft reports whether Settle has left a hole.
+func (h *History) Bereft() bool { return h.bereft.Load() }
 
-// Settle implements statemachine.Mender. What the audit finds becomes lost keys, because a deletion
+// Mend asks one peer for all of the hole. ask returns what the peer's Serve does.
+func (h *History) Mend(ask func(want []byte) ([]byte, error)) error {
+	h.mu.Lock()
+	if len(h.gaps) == 1 && h.gaps[0].hole {
+		h.gaps = []Gap{h.gaps[0].rewound()}
+	}
+	h.mu.Unlock()
+	for want := h.Want(); want != nil; want = h.Want() {
+		piece, err := ask(want)
+		if err == nil {
+			err = h.Fill(piece)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Settle is for a Holed range that has applied its log, and whose voters all lack the hole. It returns ErrHole unless that ends a mere
+// doubt, or all that the range lacked has expired or been dropped. What the audit finds becomes lost keys, because a deletion
 // or a retention may blind the audit long before the missing readings are due to go.
-func (h *History) Settle() error { return h.settle(false) }
-
-// Excuse implements statemachine.Mender.
-func (h *History) Excuse() error { return h.settle(true) }
-
-func (h *History) settle(keepDoubt bool) error {
+func (h *History) Settle() error {
 	h.mu.Lock()
 	gaps := h.gaps
 	h.mu.Unlock()
@@ -47,8 +62,8 @@ func (h *History) settle(keepDoubt bool) error {
 	s, hole := h.store, gaps[0]
 	live := blockKeys(h.owner.Contents().Tables, *s.Expired.Load())
 	lost := hole.lost.Intersect(live)
-	if len(lost) > 0 && h.settled.Load() != nil {
-		return errUnmended
+	if len(lost) > 0 && h.Bereft() {
+		return ErrHole
 	}
 	task := s.transfer()
 	a, err := h.audit(task, hole)
@@ -59,31 +74,18 @@ func (h *History) settle(keepDoubt bool) error {
 	// Damage may cover keys that were never used. Those of tables of rows, or of times to come, would never expire.
 	suspect, span := keysThrough(a.until), hole.span
 	if lost = lost.Intersect(keysThrough(a.newest)); len(lost) == 0 {
-		if a.hole == nil && keepDoubt {
-			return h.excuse(hole)
-		} else if a.hole == nil {
+		if a.hole == nil {
 			return h.advance(writer.NewJob(nil), hole, nil, nil)
 		}
 		lost, span = suspect, a.hole.span
 	}
 	left := Gap{span: span, appends: hole.appends, hole: true, lost: lost}
-	if keepDoubt {
-		left.span, left.doubted = hole.span, true
-	}
 	if err := h.advance(writer.NewJob(nil), hole, nil, &left); err != nil {
 		return err
 	}
-	s.Options.Logger.Error("no voter has some archived readings; reads that may need them are refused until they expire, "+
-		"their table is dropped or truncated, or shoal recover gives them up", "range", h.id, "devices", span)
-	h.settled.Store(&Gap{span: span, lost: lost.Union(suspect)})
-	return errUnmended
-}
-
-// hides reports whether a settled hole may hold blocks or rollups of a device that end at or after a time.
-func (g *Gap) hides(table catalog.TableID, device keys.Key, from int64) bool {
-	return g.span.Contains(device) && slices.ContainsFunc([]catalog.TableID{table, keyspace.RollupTable(table)}, func(id catalog.TableID) bool {
-		return len(g.lost.Intersect(partitionsFrom(id, from))) > 0
-	})
+	s.Options.Logger.Error("no voter has some archived readings", "range", h.id, "devices", span)
+	h.bereft.Store(true)
+	return ErrHole
 }
 
 // withHole returns gaps with a further hole. There is at most one, and it comes last. It is of
@@ -103,7 +105,7 @@ func (g Gap) joined(other Gap) Gap {
 	span := keys.Span{Start: min(g.span.Start, other.span.Start), End: max(g.span.End, other.span.End)}
 	return Gap{
 		span: span, appends: max(g.appends, other.appends), since: min(g.since, other.since), hole: true,
-		lost: g.lost.Union(other.lost), doubted: g.doubted || other.doubted, excused: g.excused && other.excused,
+		lost: g.lost.Union(other.lost), doubted: g.doubted || other.doubted,
 	}
 }
 

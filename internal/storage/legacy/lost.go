@@ -50,9 +50,6 @@ func (h *History) lastGap() Gap {
 	return Gap{}
 }
 
-// Damaged implements statemachine.Mender.
-func (h *History) Damaged() bool { return h.damaged.Load() }
-
 // stillLost returns what stays lost of a gap's keys up to next, after a piece from a peer that has lost some.
 func (g Gap) stillLost(next []byte, peer keyspace.Runs, tables []catalog.TableID) keyspace.Runs {
 	if len(next) == 0 {

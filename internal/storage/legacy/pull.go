@@ -9,7 +9,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
-	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/chunks"
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/expiry"
@@ -21,7 +20,29 @@ import (
 // maxListed bounds the blocks that one want says its range has.
 const maxListed = 16384
 
-// Want implements statemachine.History. A want is a gap, the spans that the range has sealed, the key before which to stop (or none), and hashes of the keys to skip.
+// Pull is a range's statemachine.History. It pulls only what a snapshot has left out, and leaves holes to Mend.
+type Pull struct{ *History }
+
+// Complete implements statemachine.History.
+func (p Pull) Complete() bool { return p.complete.Load() || p.holed.Load() }
+
+// Want implements statemachine.History.
+func (p Pull) Want() []byte {
+	if p.Complete() {
+		return nil
+	}
+	return p.History.Want()
+}
+
+// Fill implements statemachine.History.
+func (p Pull) Fill(piece []byte) error {
+	if err := p.History.Fill(piece); !errors.Is(err, ErrHole) {
+		return err
+	}
+	return nil
+}
+
+// Want describes the next missing piece, or returns nil. A want is a gap, the spans that the range has sealed, the key before which to stop (or none), and hashes of the keys to skip.
 func (h *History) Want() []byte {
 	h.mu.Lock()
 	gaps := h.gaps
@@ -55,7 +76,7 @@ func (h *History) listBlocks(g Gap) (stop, listed []byte) {
 	return stop, listed
 }
 
-// Fill implements statemachine.History.
+// Fill stores what Serve returned. After the last piece of a gap, it returns ErrHole if some blocks are missing still.
 func (h *History) Fill(piece []byte) error {
 	in, err := chunks.Open(piece)
 	if err != nil {
@@ -68,9 +89,6 @@ func (h *History) Fill(piece []byte) error {
 	asked, next, expired := readGap(&in), bytes.Clone(in.Bytes()), expiry.Read(&in)
 	var peer Gap
 	peer.readLoss(&in)
-	if in.Len() > 0 && h.lastGap().excused {
-		defer h.owner.ForgetCached()
-	}
 	for in.Len() > 0 {
 		key, value := in.Bytes(), in.Bytes()
 		if len(key) < keyspace.BlockPrefixLength+keyspace.TimeLength || key[0] != keyspace.KindBlock {
@@ -99,10 +117,8 @@ func (h *History) Fill(piece []byte) error {
 		err = h.advance(writer.NewJob(nil), asked, nil, hole)
 	}
 	if err == nil && hole != nil {
-		if !hole.excused {
-			h.warnOf(hole)
-		}
-		return statemachine.ErrHole
+		h.warnOf(hole)
+		return ErrHole
 	}
 	return err
 }
@@ -118,7 +134,6 @@ func (h *History) noteUnmet(asked Gap, next []byte, peer Gap) {
 	g := &h.gaps[0]
 	g.unmet = g.unmet.Union(g.stillLost(next, peer.lost, h.owner.Contents().Tables))
 	g.unproven = g.unproven || g.doubted || peer.doubted && !g.hole
-	g.unexcused = g.unexcused || !peer.excused
 }
 
 // withUnmet adds to the hole that an audit has found, if any, what the first gap's pull has left lost or in doubt.
@@ -130,7 +145,6 @@ func (h *History) withUnmet(found *Gap) *Gap {
 	}
 	g := h.gaps[0]
 	hole := Gap{span: g.span, appends: g.appends, since: math.MinInt64, hole: true, lost: g.unmet, doubted: g.unproven && h.mayHideHoles()}
-	hole.excused = len(hole.lost) == 0 && (g.excused || !g.hole && !g.unexcused)
 	if len(hole.lost) == 0 && !hole.doubted {
 		return found
 	}

@@ -50,7 +50,7 @@ func (h *History) eachBlock(task *cpu.Task, g Gap, visit func(key []byte, at *pe
 }
 
 // Serve implements statemachine.History. A piece is the gap that was asked for, the key at which to go on (or none), the times
-// below which the peer's blocks have expired, the keys that it has lost, whether it has a doubted hole and whether that is excused, and then keys and blocks.
+// below which the peer's blocks have expired, the keys that it has lost, whether it has a doubted hole, a false flag, and then keys and blocks.
 func (h *History) Serve(want []byte) ([]byte, error) {
 	in, err := chunks.Open(want)
 	if err != nil {
@@ -59,7 +59,7 @@ func (h *History) Serve(want []byte) ([]byte, error) {
 	task, g, peerSealed, stop := h.store.transfer(), readGap(&in), &sealed.State{Spans: keyspace.ReadRuns(&in)}, in.Bytes()
 	// Keys only stop being lost, so those from before the blocks are read are enough.
 	own := h.lastGap()
-	if !h.Complete() && !h.Holed() {
+	if !(Pull{h}).Complete() {
 		return nil, scan.ErrHistoryMissing
 	}
 	_ = task.Enter() // Nothing cancels it.

@@ -54,8 +54,6 @@ type Range interface {
 	WithBlocks(span keys.Span, use func(*pebble.Iterator) error) error
 	// EachArchived visits a span's sensors that have archived blocks and are not migrated.
 	EachArchived(*cpu.Task, keys.Span, func(Archived) error) error
-	// ForgetCached drops what readers have cached of the range's blocks.
-	ForgetCached()
 }
 
 // Contents is a range's at one moment.

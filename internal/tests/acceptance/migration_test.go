@@ -1,58 +1,65 @@
 package acceptance
 
 import (
+	"bufio"
 	"errors"
-	"io"
-	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/tools/cli/clitest"
 )
 
-func (c *cluster) awaitMigration(t *testing.T) {
-	for _, node := range c.Nodes {
-		eventually(t, func() error {
-			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.HTTPURL+"/metrics", nil)
-			check(t, err)
-			request.Header.Set("Authorization", "Token "+c.Token)
-			reply, err := http.DefaultClient.Do(request)
-			if err != nil {
-				return err
-			}
-			defer reply.Body.Close()
-			if text, err := io.ReadAll(reply.Body); !strings.Contains(string(text), "\nshoal_unmigrated_ranges 0\n") {
-				return errors.Join(errors.New("some history is not migrated"), err)
-			}
-			return nil
-		})
+// runFor starts a cluster, and kills all its processes after a time. It reports whether the cluster was ready by then.
+func runFor(t *testing.T, dir string, life time.Duration) (ready bool) {
+	process := exec.Command(clitest.Program(t), "local", "--dir", dir, "--base-port", "0", "--nodes", "4")
+	process.Stderr, process.SysProcAttr = t.Output(), &syscall.SysProcAttr{Setpgid: true}
+	output, err := process.StdoutPipe()
+	check(t, err)
+	check(t, process.Start())
+	kill := func() error { return syscall.Kill(-process.Process.Pid, syscall.SIGKILL) }
+	killer := time.AfterFunc(life, func() { _ = kill() }) // The loop below makes sure of it.
+	line, _ := bufio.NewReader(output).ReadString('\n')   // The kill ends the output.
+	if ready = strings.HasPrefix(line, "ready"); killer.Stop() && !ready {
+		t.Error("the cluster stopped by itself")
 	}
+	_ = kill()
+	_ = process.Wait() // It was killed.
+	eventually(t, func() error { return checkUnlocked(dir) })
+	return ready
+}
+
+// checkUnlocked fails while some node of a cluster still runs.
+func checkUnlocked(dir string) error {
+	locks, err := filepath.Glob(filepath.Join(dir, "node*", "lock"))
+	for _, path := range locks {
+		lock, failure := vfs.Default.Lock(path)
+		if failure != nil {
+			return failure
+		}
+		err = errors.Join(err, lock.Close())
+	}
+	return err
 }
 
 func TestAMigrationThatIsKilledAgainAndAgainLosesNothing(t *testing.T) {
 	t.Setenv("SHOAL_TRUST_FILES", "true") // The files are copies.
-	t.Setenv("SHOAL_SEAL_SOON", "true")
 	for _, r := range releases {
 		t.Run(string(r), func(t *testing.T) {
-			dir := r.unpack(t, "killed")
-			c := startCluster(t, dir, 4)
-			killAndStart := func() {
-				for _, node := range c.Nodes {
-					check(t, syscall.Kill(node.PID, syscall.SIGKILL))
+			dir, kills := r.unpack(t, "killed"), 0
+			for life := 100 * time.Millisecond; !runFor(t, dir, life) && !t.Failed(); life += life / 3 {
+				if kills++; life > time.Minute {
+					t.Fatal("the migration does not end")
 				}
-				_ = stop(c.process) // It reports its nodes' deaths.
-				c = startCluster(t, dir, 4)
 			}
-			for _, life := range []time.Duration{0, 30, 100, 250} {
-				time.Sleep(life * time.Millisecond)
-				killAndStart()
-			}
-			r.expectData(c.connect(t, 0))
-			c.awaitMigration(t)
-			killAndStart()
-			files := 0
+			t.Logf("it was killed %d times", kills)
+			c, files := startCluster(t, dir, 4), 0
 			for i, node := range c.Nodes {
 				r.expectData(c.connect(t, i))
 				held, err := os.ReadDir(filepath.Join(node.Dir, "segments"))
@@ -62,6 +69,7 @@ func TestAMigrationThatIsKilledAgainAndAgainLosesNothing(t *testing.T) {
 			if files == 0 {
 				t.Error("no node has a segment")
 			}
+			c.connect(t, 0).expect("6", "SELECT cluster_version FROM shoal.cluster")
 			r.expectWritesWork(t, c, dir)
 		})
 	}

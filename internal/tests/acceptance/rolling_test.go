@@ -25,12 +25,9 @@ func buildNextRelease(t *testing.T) (program string) {
 	own, dir := version.Own(), t.TempDir()
 	replace := map[string]string{}
 	for path, edit := range map[string][2]string{
-		"values/version/version.go": {
-			fmt.Sprintf(`Release: %q, Oldest: V%d, Newest: V%d`, own.Release, own.Oldest, own.Newest),
-			fmt.Sprintf(`Release: "next", Oldest: %d, Newest: %d`, own.Newest, own.Newest+1),
-		},
-		"values/catalog/catalog.go": {"type Catalog struct {", "type Catalog struct {\nMotto string `json:\",omitzero\"`"},
-		"sql/system/functions.go":   {`case "drain":`, "case \"set_motto\":\nrun = setMotto\noverload(types.Bool, text)\ncase \"drain\":"},
+		"values/version/releases.go": {"\n}\n\n// Own", fmt.Sprintf("\n{Program: Program{%q, %d, %d}},\n}\n\n// Own", "next", own.Newest, own.Newest+1)},
+		"values/catalog/catalog.go":  {"type Catalog struct {", "type Catalog struct {\nMotto string `json:\",omitzero\"`"},
+		"sql/system/functions.go":    {`case "drain":`, "case \"set_motto\":\nrun = setMotto\noverload(types.Bool, text)\ncase \"drain\":"},
 		"sql/system/upgrade.go": {"func cluster()", `func setMotto(s Session, args []types.Value) (types.Value, error) {
 			if s.Catalog().ClusterVersion < version.Own().Newest {
 				return types.NewBool(false), nil

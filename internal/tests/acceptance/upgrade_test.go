@@ -212,6 +212,9 @@ func TestReleasedClusterOpensWhole(t *testing.T) {
 				c.connect(t, 0).expect("2", "SELECT count(*) FROM shoal.ranges WHERE start_key IN ('/p1/l1/d1', '/p2/l1/d5')")
 				r.expectAccess(t, c, dir)
 				c.connect(t, 0).await("4|6", "SELECT count(*), max(cluster_version) FROM shoal.nodes, shoal.cluster WHERE version = $1", version.Own().Release)
+				if ending == "stopped" {
+					mustShoal(t, "upgrade", "finalize", "--cluster", dir)
+				}
 
 				// What this release has now saved opens too, and no replica can hide behind another.
 				check(t, stop(c.process))

@@ -24,11 +24,12 @@ import (
 
 	"shoal/internal/system/objects"
 	"shoal/internal/tools/client"
+	"shoal/internal/values/version"
 	"shoal/internal/values/wire"
 )
 
 const (
-	format = 5
+	format = version.BackupFormat
 	// maxRecordBytes is above any record that a backup writes.
 	maxRecordBytes = 256 << 20
 )

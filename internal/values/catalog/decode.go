@@ -37,7 +37,7 @@ func (c *Catalog) decode(encoded []byte) (isOld bool, _ error) {
 		}
 	}
 	if isOld = c.ClusterVersion == 0; isOld {
-		c.ClusterVersion = firstClusterVersion
+		c.ClusterVersion = version.V5
 	}
 	return isOld, nil
 }

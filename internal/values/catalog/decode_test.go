@@ -3,6 +3,8 @@ package catalog
 import (
 	"errors"
 	"testing"
+
+	"shoal/internal/values/version"
 )
 
 func TestAFieldOfANewerReleaseIsNeverErased(t *testing.T) {
@@ -13,7 +15,7 @@ func TestAFieldOfANewerReleaseIsNeverErased(t *testing.T) {
 			t.Errorf("%s gave %v and %v", text, wholeErr, patchErr)
 		}
 	}
-	if old, err := Decode([]byte(`{"Version": 3, "LongGone": 1}`)); err != nil || old.Version != 3 || old.ClusterVersion != firstClusterVersion {
+	if old, err := Decode([]byte(`{"Version": 3, "LongGone": 1}`)); err != nil || old.Version != 3 || old.ClusterVersion != version.V5 {
 		t.Errorf("an old catalog gave %+v, %v", old, err)
 	}
 }

@@ -23,9 +23,6 @@ func (c *Catalog) Dropped(id TableID) bool {
 	return c.Issued(id) && c.TableByID(id) == nil && !slices.ContainsFunc(c.Skipped, func(s IDSpan) bool { return s.From <= id && id < s.To })
 }
 
-// firstClusterVersion is that of the catalogs of meta formats 2 and 3, which name none.
-const firstClusterVersion = 5
-
 // upgrade mends a catalog of meta format 2, in which one retention held for all series tables, and none had a companion for text.
 func (c *Catalog) upgrade(encoded []byte) error {
 	var old struct {

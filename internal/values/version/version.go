@@ -1,6 +1,6 @@
 // Package version names the release that this source builds, and says with which others it can run.
 //
-// A cluster has a version too, which only `shoal upgrade finalize` raises. A node sends and stores nothing that
+// A cluster has a version too, which `shoal upgrade finalize` raises. A node sends and stores nothing that
 // is newer than the cluster's version, and accepts all that its program knows. So until then any node can go back.
 package version
 
@@ -9,11 +9,15 @@ import "fmt"
 // Cluster numbers what nodes may send each other and store. Each release that adds to that has the next number.
 type Cluster uint32
 
-// V6 is the version that release 0.5.0 adds.
-const V6 Cluster = 6
-
-// V7 is the version that release 0.6.0 adds.
-const V7 Cluster = 7
+// The versions. Below V6 a node serves no client, and package migrate raises the cluster to it.
+const (
+	// V5 is that of release 0.4.0, and of the data of all earlier ones.
+	V5 Cluster = 5
+	// V6 is the version that release 0.5.0 adds.
+	V6 Cluster = 6
+	// V7 is the version that release 0.6.0 adds.
+	V7 Cluster = 7
+)
 
 // Program describes one build of the program.
 type Program struct {
@@ -22,9 +26,6 @@ type Program struct {
 	// Oldest and Newest are the cluster versions at which it can run beside another release.
 	Oldest, Newest Cluster
 }
-
-// Own returns the program that is running.
-func Own() Program { return Program{Release: "0.6.0", Oldest: V6, Newest: V7} }
 
 // String is for messages. The releases up to 0.3.0 do not name themselves.
 func (p Program) String() string {
@@ -53,7 +54,7 @@ func (p Program) CheckPeer(other Program, active Cluster) error {
 	case p.Newest == other.Newest || active >= oldest:
 		return nil
 	default:
-		remedy = "run the older on all nodes and `shoal upgrade finalize` first"
+		remedy = "run the older on all nodes and `shoal upgrade finalize` first, or stop all nodes to upgrade"
 	}
 	return fmt.Errorf("shoal %v and shoal %v cannot run together at cluster version %d; %s", p, other, active, remedy)
 }

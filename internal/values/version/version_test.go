@@ -1,6 +1,7 @@
 package version
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -36,5 +37,30 @@ func TestTheChangelogStartsWithThisRelease(t *testing.T) {
 	text, err := os.ReadFile("../../../CHANGELOG.md")
 	if want := "# Changelog\n\n## " + Own().Release; err != nil || !strings.HasPrefix(string(text), want) {
 		t.Errorf("it does not start with %q: %v", want, err)
+	}
+}
+
+func TestNoReleaseBeforeAFinalizedLastOneRunsBesideThis(t *testing.T) {
+	for i, earlier := range releases[:len(releases)-1] {
+		for active := V5; active <= Own().Newest; active++ {
+			if err := Own().CheckPeer(earlier.Program, active); (err == nil) != (i == len(releases)-2 && active == earlier.Newest) {
+				t.Errorf("%v at version %d gave %v", earlier.Program, active, err)
+			}
+		}
+	}
+}
+
+func TestTheManualHasTheTableOfFormats(t *testing.T) {
+	text, err := os.ReadFile("../../../docs/operate/upgrading.md")
+	for _, r := range releases {
+		versions := fmt.Sprintf("%d and %d", r.Oldest, r.Newest)
+		if r.Newest == 0 {
+			versions = "None"
+		} else if r.Oldest == r.Newest {
+			versions = fmt.Sprint(r.Newest)
+		}
+		if row := fmt.Sprintf("| %s | %s | %d | %d | %d |", r.Release, versions, r.Store, r.Meta, r.Backup); !strings.Contains(string(text), row) {
+			t.Errorf("it lacks the row %q: %v", row, err)
+		}
 	}
 }

@@ -1,6 +1,8 @@
 package nodetest
 
 import (
+	"time"
+
 	"shoal/internal/server/node"
 	"shoal/internal/values/version"
 )
@@ -15,13 +17,24 @@ func (c *Cluster) Finalize(slot int) {
 }
 
 // OfEarlierRelease starts a cluster at version 5, with its history in Pebble.
-func OfEarlierRelease(config *node.Config) { config.FoundAt, config.Unmigrated = version.V6-1, true }
+func OfEarlierRelease(config *node.Config) {
+	config.FoundAt, config.Unmigrated, config.Segments.Step = version.V5, true, time.Hour
+}
+
+// AddUpgraded is Add for a node of this release, in a cluster that began as an earlier one.
+func (c *Cluster) AddUpgraded() int {
+	c.t.Helper()
+	c.adjust = append(c.adjust, upgrade)
+	return c.Add()
+}
+
+func upgrade(config *node.Config) { config.Unmigrated, config.Segments.Step = false, 0 }
 
 // Upgrade restarts slots that are down, and that stood for an earlier release, as this one.
 func (c *Cluster) Upgrade(slots ...int) {
 	c.t.Helper()
 	for _, i := range slots {
-		c.slots[i].config.Unmigrated = false
+		upgrade(&c.slots[i].config)
 		c.Restart(i)
 	}
 }
