@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/keyspace"
@@ -117,17 +116,6 @@ func (x *pins) lowestStamp(span keys.Span) topology.Stamp {
 	lowest := noStamp
 	x.each(span, func(p *pin) { lowest = min(lowest, p.stamp) })
 	return lowest
-}
-
-// awaitOpen waits until the pins that a span has now are closed.
-func (x *pins) awaitOpen(span keys.Span) {
-	var newest uint64
-	x.each(span, func(p *pin) { newest = max(newest, p.number) })
-	for open := newest > 0; open; {
-		time.Sleep(time.Millisecond)
-		open = false
-		x.each(span, func(p *pin) { open = open || p.number <= newest })
-	}
 }
 
 func (x *pins) revoke(span keys.Span) { x.each(span, func(p *pin) { p.revoked.Store(true) }) }

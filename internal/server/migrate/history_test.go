@@ -151,6 +151,7 @@ func TestNoAnswerLacksABlockThatOnlyASilentVoterHas(t *testing.T) {
 			c := startOld(t, block == blockOfDeleted, func(config *node.Config) { config.DeadAfter = 3 * time.Second })
 			c.stopWithHoles([3][]int{{block}, {block}, nil})
 			c.Upgrade(0, 1)
+			c.Vouch(0, 1)
 			// No time ends the wait, nor a node that could take the silent one's place, nor a restart.
 			c.AddUpgraded()
 			for until := time.Now().Add(15 * time.Second); time.Now().Before(until); time.Sleep(time.Second) {
@@ -159,6 +160,7 @@ func TestNoAnswerLacksABlockThatOnlyASilentVoterHas(t *testing.T) {
 			awaitClosed(t, c.Cluster, 3, awaitsThird)
 			c.Stop(1)
 			c.Restart(1)
+			c.Vouch(1)
 			awaitClosed(t, c.Cluster, 1, awaitsThird)
 			c.Upgrade(2)
 			c.expectAll(0, 1)
@@ -171,6 +173,7 @@ func TestAnOperatorCanGiveUpASilentVoter(t *testing.T) {
 	c := startOld(t, true)
 	c.stopWithHoles([3][]int{})
 	c.Upgrade(0, 1)
+	c.Vouch(0, 1)
 	awaitClosed(t, c.Cluster, 0, awaitsThird)
 	c.recover(3)
 	c.expectAll(0, 1)
@@ -187,6 +190,7 @@ func TestAMajorityThatIsSureOfItsHistoryMigratesAlone(t *testing.T) {
 			c.Upgrade(0)
 			awaitClosed(t, c.Cluster, 0, "a majority")
 			c.Upgrade(1)
+			c.Vouch(0, 1)
 			c.expectAll(0, 1)
 			c.Await(0, "t", "SELECT count(*) > 0 FROM shoal.segments")
 			c.Await(0, "", "INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2026-01-01', 1)")

@@ -69,6 +69,9 @@ func TestNoClientIsServedBelowVersion6(t *testing.T) {
 	c.Upgrade(0)
 	awaitClosed(t, c, 0, "a majority of the nodes")
 	c.Upgrade(1)
+	// No earlier release has left proof that the disks are current.
+	awaitClosed(t, c, 0, "shoal vouch")
+	c.Vouch(0, 1)
 	c.Await(0, "6", versionQuery)
 	c.Upgrade(2)
 	c.Await(2, "1", "SELECT count(*) FROM shoal.events WHERE kind = 'upgrade'")
@@ -85,6 +88,7 @@ func TestANodeThatNeverReturnsDoesNotKeepTheVersionDown(t *testing.T) {
 	c.Eventually(func(ctx context.Context) error { return c.Node(0).Meta().Register(ctx, absent) })
 	stopAll(c, 2)
 	c.Upgrade(0, 1)
+	c.Vouch(0, 1)
 	c.Await(0, "6", versionQuery)
 	if _, err := c.Connect(0).Exec(t.Context(), "SELECT shoal.finalize_upgrade()"); err == nil || !strings.Contains(err.Error(), "node 3 runs shoal 0.4.0") {
 		t.Errorf("finalizing without it gave %v", err)
