@@ -31,6 +31,8 @@ type Config struct {
 	Lives Lives
 	// Machine may be nil. Only a leap of the timers of peers that have not restarted then shows a restore with memory.
 	Machine Machine
+	// Keepers, which may be nil, returns the clock's.
+	Keepers func() clock.Set
 	// Finalized says that the cluster is known to have reached version 7. See Host.Finalize.
 	Finalized bool
 	// TrustFiles is the operator's word that the folder was moved or copied whole

@@ -121,13 +121,10 @@ func (f *framer) receiveHeader(p *peer, head *header) bool {
 		p.owed = true
 	}
 	p.reported, p.checked = true, head.seen.run
+	echoIsOurs := head.seen.run == h.identity.run()
+	h.checkTimer(p, head, echoIsOurs)
 	if !f.observeSync(p, head) {
 		return false
-	}
-	echoIsOurs := head.seen.run == h.identity.run()
-	if p.timer.observe(head, h.now, echoIsOurs) {
-		h.doubtMemory()
-		h.renewLife("its peers' timers have leapt")
 	}
 	h.liveness.hear(p, head, echoIsOurs)
 	if head.flags&flagWatching != 0 || head.life != p.life {

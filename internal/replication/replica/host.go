@@ -413,6 +413,7 @@ func (h *Host) tick(stalled time.Duration) {
 	if h.now >= h.reviewAt {
 		h.reviewAt = h.now + reviewInterval
 		h.liveness.review(h.ordered)
+		h.greetKeepers()
 		if h.disk.review(); h.stopped {
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/system/life"
 	"shoal/internal/values/topology"
 )
 
@@ -105,7 +106,7 @@ type peer struct {
 
 	// echoOffset turns this node's time into the echo for the peer.
 	echoOffset time.Duration
-	timer      peerTimer
+	timer      life.PeerTimer
 	// roundTrips holds the newest few, or 0 where there have been fewer.
 	roundTrips        [3]time.Duration
 	usualTrip         usualTime

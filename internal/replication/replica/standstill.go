@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"shoal/internal/system/life"
@@ -22,6 +23,11 @@ type Machine interface {
 // resumeLife ends the node's life unless the log ends where that noted. A kill may have come between a sync and its note.
 // A log that goes further was written by a program that took no notes, and may have been rolled back meanwhile.
 func (h *Host) resumeLife() {
+	if h.config.Machine != nil {
+		// A delay between the two looks can only cost this node its life, and not its peers theirs.
+		age := h.config.Machine.Age()
+		h.timerOffset = age - h.scheduler.Now()
+	}
 	if h.config.Anchors.Last == nil {
 		return
 	}
@@ -35,25 +41,43 @@ func (h *Host) resumeLife() {
 // Timers may drift apart by a part in driftShare, as while one is slewed, and by leastStandstill besides.
 const leastStandstill, driftShare = 100 * time.Millisecond, 8
 
-// peerTimer bounds how far the timer of a peer's run was ahead of this node's at a time.
-type peerTimer struct {
-	run           runID
-	mostAhead, at time.Duration
+// checkTimer begins a new life if a frame's timer has leapt. No delay, of the frame or of either process, makes it seem so.
+// From cluster version 7 both timers are the machines', so a restart of either process hides nothing.
+func (h *Host) checkTimer(p *peer, head *header, echoIsOurs bool) {
+	if head.sentAt == 0 {
+		return
+	}
+	t, machine := &p.timer, h.config.Machine
+	if *t == (life.PeerTimer{}) && machine != nil {
+		*t = machine.PeerTimer(p.node)
+	}
+	timer, sentAt, now := cmp.Or(uint64(head.life), uint64(head.own.run)), head.sentAt+head.timerOffset, h.now+h.timerOffset
+	before := *t
+	if t.Of == timer && sentAt-now > t.MostAhead+leastStandstill+(now-t.At)/driftShare {
+		h.doubtMemory()
+		h.renewLife("its peers' timers have leapt")
+		*t = life.PeerTimer{}
+	}
+	if echoIsOurs && head.echo != 0 && head.echo <= h.now {
+		*t = life.PeerTimer{Of: timer, MostAhead: sentAt - (head.echo + h.timerOffset), At: now}
+	}
+	if machine != nil && (t.Of != before.Of || t.At/time.Second != before.At/time.Second) {
+		machine.KeepPeerTimer(p.node, *t)
+	}
 }
 
-// observe reports whether a frame's timer has leapt. No delay, of the frame or of either process, makes it seem so.
-func (t *peerTimer) observe(head *header, now time.Duration, echoIsOurs bool) (leapt bool) {
-	if head.sentAt == 0 {
-		return false
+// greetKeepers has the clock's keepers exchange frames, and so compare their timers, even if they share no range.
+func (h *Host) greetKeepers() {
+	if h.config.Keepers == nil {
+		return
 	}
-	leastAhead := head.sentAt - now
-	if leapt = t.run == head.own.run && leastAhead > t.mostAhead+leastStandstill+(now-t.at)/driftShare; leapt {
-		*t = peerTimer{}
+	if keepers := h.config.Keepers(); keepers.Contains(h.node) {
+		for _, node := range keepers.Nodes() {
+			if node != h.node {
+				h.liveness.peer(node).claimedAt = h.now
+			}
+		}
 	}
-	if echoIsOurs && head.echo != 0 && head.echo <= now {
-		*t = peerTimer{head.own.run, head.sentAt - head.echo, now}
-	}
-	return leapt
 }
 
 // readTimer takes any long gap between steps for a restore that has put the timer forward.

@@ -212,7 +212,7 @@ func (n *Node) startReplicas() (err error) {
 	config := replica.Config{
 		Node: n.ID(), Store: ranges, FS: n.folder.fs, Dir: n.folder.path(logName), Identify: n.config.Identify,
 		Anchors: anchors, Shared: n.openSharedMemory(), TrustFiles: n.config.TrustFiles, Bootstrap: n.identity.Founding,
-		Lives: n.lives, Machine: n.lives, Finalized: n.meta.Catalog().ClusterVersion >= version.V7,
+		Lives: n.lives, Machine: n.lives, Keepers: n.clock.Keepers, Finalized: n.meta.Catalog().ClusterVersion >= version.V7,
 		Scheduler: loop, Network: replicaNetwork{lanes{n.transport, transport.ReplicaKinds}},
 		Clock: n.clock, Cores: cpu.Cores(), Seed: rand.Uint64(), Logger: n.log, Tuning: cmp.Or(n.config.Tuning, tuning),
 		HasHistory: n.hasHistory,

@@ -148,7 +148,7 @@ func (s *server) open() (err error) {
 	s.directory = directory.New(metaRange{c})
 	s.host, err = replica.Open(replica.Config{
 		Node: n.id, Store: &store{server: s}, FS: n.disk.log, Dir: "log", Shared: n.shared, Bootstrap: n.id == 1,
-		Lives: s.lives, Machine: s.lives, Anchors: replica.Anchors{Last: n.memory.LogNote().Read(), Kept: []replica.Anchor{n.memory.LogNote()}},
+		Lives: s.lives, Machine: s.lives, Keepers: s.clock.Keepers, Anchors: replica.Anchors{Last: n.memory.LogNote().Read(), Kept: []replica.Anchor{n.memory.LogNote()}},
 		Identify:  func(string) (wal.FileIdentity, error) { return wal.FileIdentity{Inode: n.disk.inode}, nil },
 		Scheduler: steps{s}, Clock: s.clock, Finalized: !c.setup.unfinalized || c.finalized,
 		Network: replicaPort{port{from: s, receive: (*server).receiveFrame}},
