@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,11 +24,13 @@ func (s *scene) expectLife(id topology.NodeID, ends bool, act func(*node)) {
 // A machine that is put back with its memory has a timer that has missed the time between.
 func TestATimerThatMissesTimeEndsALifeThoughEveryProcessRestarts(t *testing.T) {
 	for _, missed := range []time.Duration{0, 5 * time.Second} {
-		// Node 2 is a voter, and node 5 only a keeper.
-		for _, id := range []topology.NodeID{2, 5} {
-			t.Run(fmt.Sprint("node ", id, " misses ", missed), func(t *testing.T) {
-				stage(t, 5, func(s *scene) {
-					s.place(1, 1, 2, 3)
+		for _, votes := range []bool{true, false} {
+			t.Run(fmt.Sprint("misses ", missed, ", votes ", votes), func(t *testing.T) {
+				stage(t, 9, func(s *scene) {
+					id := nodesOf(s.rangeOf(1).Range, true)[0]
+					if !votes {
+						id = slices.DeleteFunc(s.keepers.Nodes(), func(id topology.NodeID) bool { return len(s.node(id).disk.ranges) > 0 })[0]
+					}
 					s.expectLife(id, missed > 0, func(victim *node) {
 						for _, n := range s.nodes {
 							s.endProcess(n, true)

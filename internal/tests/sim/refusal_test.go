@@ -155,32 +155,37 @@ func (s *scene) starve(n *node, longestPause time.Duration) (end func()) {
 func TestStarvedNodesAreNotTakenForAMissingMajority(t *testing.T) {
 	for name, starved := range map[string][]topology.NodeID{"voters": {1, 2, 3}, "hubs": {firstHub, secondHub}, "all": {1, 2, 3, 4, 5, 6}} {
 		t.Run(name, func(t *testing.T) {
-			stage(t, firstQuiet, func(s *scene) {
-				s.useHubs()
-				var ends []func()
-				for _, id := range starved {
-					ends = append(ends, s.starve(s.node(id), 700*time.Millisecond))
-				}
-				codes := map[sqlstate.Code]int{}
-				load := s.startLoad(20*time.Millisecond, func() error {
-					through := pick[topology.NodeID](s.world, 1, firstHub, firstQuiet)
-					err := pick(s.world, s.querying(through, 1, 1), s.guessing(firstQuiet), func() error { return s.transact(s.node(through).server, 2) })()
-					if coded, ok := errors.AsType[*sqlstate.Error](err); ok {
-						codes[coded.Code]++
-					}
-					return nil
-				})
-				s.clients.sleep(15 * time.Second)
-				for _, end := range ends {
-					end()
-				}
-				s.stop(load, 1)
-				if codes[sqlstate.Unavailable] > 0 || codes[sqlstate.Overloaded] == 0 {
-					t.Errorf("every node was running slowly, and the errors were %v", codes)
-				}
-			})
+			// Some runs are not slow enough for any refusal.
+			codes := map[sqlstate.Code]int{}
+			for seed := range uint64(6) {
+				stageFrom(t, *firstSeed+seed, firstQuiet, func(s *scene) { s.countErrorsWhileStarving(starved, codes) })
+			}
+			if codes[sqlstate.Unavailable] > 0 || codes[sqlstate.Overloaded] == 0 {
+				t.Errorf("every node was running slowly, and the errors were %v", codes)
+			}
 		})
 	}
+}
+
+func (s *scene) countErrorsWhileStarving(starved []topology.NodeID, codes map[sqlstate.Code]int) {
+	s.useHubs()
+	var ends []func()
+	for _, id := range starved {
+		ends = append(ends, s.starve(s.node(id), 700*time.Millisecond))
+	}
+	load := s.startLoad(20*time.Millisecond, func() error {
+		through := pick[topology.NodeID](s.world, 1, firstHub, firstQuiet)
+		err := pick(s.world, s.querying(through, 1, 1), s.guessing(firstQuiet), func() error { return s.transact(s.node(through).server, 2) })()
+		if coded, ok := errors.AsType[*sqlstate.Error](err); ok {
+			codes[coded.Code]++
+		}
+		return nil
+	})
+	s.clients.sleep(15 * time.Second)
+	for _, end := range ends {
+		end()
+	}
+	s.stop(load, 1)
 }
 
 func TestALastingOutageIsRefusedQuicklyUntilEvenASlowClockAnswers(t *testing.T) {
