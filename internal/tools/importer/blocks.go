@@ -95,6 +95,8 @@ type block struct {
 	hasData         bool
 	// leftOut counts the rows and cells that were left out on purpose, by what they are.
 	leftOut map[string]int
+	// zeros has the sensors with a status that is bad only in OPC DA.
+	zeros map[statusSensor]bool
 }
 
 // report counts a row or a cell as malformed, or refuses the file if the cause is an ambiguity.
@@ -119,11 +121,11 @@ func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, cut func([]b
 		}
 		return end, append(token, data[:end]...), nil
 	})
-	decoding, ctx := errgroup.WithContext(ctx)
+	decoding, running := errgroup.WithContext(ctx)
 	decoding.SetLimit(most)
-	all, turn := block{leftOut: map[string]int{}}, make(chan error, 1)
-	for turn <- nil; ctx.Err() == nil && scanner.Scan() && scanner.Err() == nil; all.linesBefore += bytes.Count(scanner.Bytes(), []byte("\n")) {
-		b, earlier, done := &block{file: im.file, text: scanner.Bytes(), linesBefore: all.linesBefore, leftOut: map[string]int{}}, turn, make(chan error, 1)
+	all, turn := block{leftOut: map[string]int{}, zeros: map[statusSensor]bool{}}, make(chan error, 1)
+	for turn <- nil; running.Err() == nil && scanner.Scan() && scanner.Err() == nil; all.linesBefore += bytes.Count(scanner.Bytes(), []byte("\n")) {
+		b, earlier, done := &block{file: im.file, text: scanner.Bytes(), linesBefore: all.linesBefore, leftOut: map[string]int{}, zeros: map[statusSensor]bool{}}, turn, make(chan error, 1)
 		turn = done
 		decoding.Go(func() (err error) {
 			defer func() { done <- err }()
@@ -137,11 +139,12 @@ func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, cut func([]b
 			for what, count := range b.leftOut {
 				all.leftOut[what] += count
 			}
+			maps.Copy(all.zeros, b.zeros)
 			all.refusal = cmp.Or(b.refusal, im.hold(b))
 			return all.refusal
 		})
 	}
-	interrupted, _ := ctx.Err(), decoding.Wait()
+	interrupted, _ := running.Err(), decoding.Wait()
 	if scanner.Err() != nil {
 		interrupted = fmt.Errorf("the file cannot be read to its end, or has a row of over 1 MiB after line %d: %w", all.linesBefore, scanner.Err())
 	} else if !all.hasData {
@@ -154,7 +157,7 @@ func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, cut func([]b
 	for _, what := range slices.Sorted(maps.Keys(all.leftOut)) {
 		im.note("left out %d %s", all.leftOut[what], what)
 	}
-	return nil
+	return im.checkStoredCodes(ctx, all.zeros)
 }
 
 // lineProtocolLine matches a line that has a measurement, tags and a field.
@@ -206,6 +209,9 @@ func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error 
 					b.report(b.linesBefore+int(from.Line), ambiguous("%q has codes such as both 192 and 0, which is bad in OPC DA; give --quality-codes da or --quality-codes ua", from.Sensor))
 					return
 				}
+			}
+			if to.Classic == backend.ClassicBad {
+				b.noteZero(&to)
 			}
 			b.addReading(&to)
 		}

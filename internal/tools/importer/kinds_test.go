@@ -89,3 +89,13 @@ func TestLineProtocolWithBothGoodCodesOfOneSensorNeedsAFlag(t *testing.T) {
 	expect(t, "", reading{fmt.Sprintf(line, 192, "a", 0) + fmt.Sprintf(line, 0, "b", 1), "a=1; b=1", nil},
 		reading{fmt.Sprintf(line, 192, "a", 0) + fmt.Sprintf(line, 0, "a", 1), "!--quality-codes", nil})
 }
+
+func TestZeroNeedsAFlagIfItsSensorHasHadTheGoodCodeOfDAInAnEarlierImport(t *testing.T) {
+	cluster := start(t)
+	for i, step := range []struct{ sensor, code, refusal string }{{"a", "192", "<nil>"}, {"b", "0", "<nil>"}, {"b", "0", "<nil>"}, {"a", "0", "--quality-codes"}, {"a", "24", "<nil>"}, {"a", "0", "--quality-codes"}} {
+		file := fmt.Sprintf("time,tag,value,quality\n171032400%d,%s,1,%s\n", i, step.sensor, step.code)
+		if _, err := load(t, cluster, file, forDevice("d")); !strings.Contains(fmt.Sprint(err), step.refusal) {
+			t.Errorf("%q gave %v", file, err)
+		}
+	}
+}

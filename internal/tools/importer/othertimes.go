@@ -165,16 +165,23 @@ func (l *layout) lacksMinutes() bool {
 // pairTimes has a pair for each row of the sample in which both can be read. Times with no zone are taken for UTC.
 func (l *layout) pairTimes(column int) []timePair { return l.pairTimesIn(column, types.FixedZone(0)) }
 
-func (l *layout) pairTimesIn(column int, zone *types.Zone) (pairs []timePair) {
+// apartReader returns one that tells the other files nothing, and takes times with no zone for those of a given one.
+func (l *layout) apartReader(zone *types.Zone) timeReader {
 	options := *l.Options
 	options.Zone = zone
-	found := timeReader{Options: &options, witness: witness{facts: new(sync.Map)}}
-	other := timeReader{Options: &options, witness: witness{facts: new(sync.Map)}}
-	var texts []string
-	for _, r := range l.sample {
+	return timeReader{Options: &options, witness: witness{facts: new(sync.Map)}}
+}
+
+func (l *layout) timeTexts(rows []*row) (texts []string) {
+	for _, r := range rows {
 		texts = append(texts, l.timeText(r))
 	}
-	if found.learn(texts) != nil || other.learn(l.cells(column)) != nil {
+	return texts
+}
+
+func (l *layout) pairTimesIn(column int, zone *types.Zone) (pairs []timePair) {
+	found, other := l.apartReader(zone), l.apartReader(zone)
+	if found.learn(l.timeTexts(l.sample)) != nil || other.learn(l.cells(column)) != nil {
 		return nil
 	}
 	for _, r := range l.sample {
@@ -201,19 +208,18 @@ func areSameMoments(pairs []timePair) bool {
 	return true
 }
 
-// sampleTimes returns the time of each row of the sample, as if all were in UTC, and whether all can be read.
-func (l *layout) sampleTimes() (times []int64, ok bool) {
-	options := *l.Options
-	options.Zone = types.FixedZone(0)
-	reader, texts := timeReader{Options: &options, witness: witness{facts: new(sync.Map)}}, make([]string, len(l.sample))
-	for i, r := range l.sample {
-		texts[i] = l.timeText(r)
+// timesOf returns those of some rows, as if all were in UTC, or nil unless all can be read.
+func (l *layout) timesOf(rows []*row) (times []int64) {
+	reader := l.apartReader(types.FixedZone(0))
+	if reader.learn(l.timeTexts(rows)) != nil {
+		return nil
 	}
-	err := reader.learn(slices.Clone(texts))
-	for i := 0; i < len(texts) && err == nil; i++ {
-		var read moment
-		read, err = reader.read(texts[i])
+	for _, r := range rows {
+		read, err := reader.read(l.timeText(r))
+		if err != nil {
+			return nil
+		}
 		times = append(times, read.at)
 	}
-	return times, err == nil
+	return times
 }

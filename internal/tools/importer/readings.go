@@ -35,6 +35,8 @@ type readingsDecoder struct {
 	shared *sync.Map
 	// isBad holds the statuses of the block so far, in the place of a plant.
 	isBad map[cellKey]bool
+	// areZeros says which of them are bad only in OPC DA.
+	areZeros map[string]bool
 	// isText holds what the block has said of each sensor so far.
 	isText map[client.Sensor]bool
 }
@@ -64,7 +66,7 @@ func (im *Importer) loadReadings(ctx context.Context, s *sheet, text io.Reader) 
 	}
 	err = im.loadBlocks(ctx, text, s.wholeRows, mostBlocks, func(b *block) {
 		own := d
-		own.isBad, own.isText = map[cellKey]bool{}, map[client.Sensor]bool{}
+		own.isBad, own.areZeros, own.isText = map[cellKey]bool{}, map[string]bool{}, map[client.Sensor]bool{}
 		s.readRows(b, func(r *row) error { return own.takeRow(b, r) })
 	})
 	return cmp.Or(err, s.checkTitles(d.isReading))
@@ -225,9 +227,20 @@ func (d *readingsDecoder) takeCell(b *block, r *row, column int, to *reading) (e
 	}
 	if status != "" && (present || to.Reject != "") {
 		to.sensor[sensorColumn], to.Detail = quality.Sensor(to.sensor[sensorColumn]), backend.Detail{Status: true, IsText: true, Text: status}
-		err = cmp.Or(err, d.add(b, to))
+		if err = cmp.Or(err, d.add(b, to)); err == nil && d.codes == quality.Unstated && status[0] <= '9' && d.isZero(status) {
+			b.noteZero(to)
+		}
 	}
 	return err
+}
+
+func (d *readingsDecoder) isZero(status string) bool {
+	isZero, isKnown := d.areZeros[status]
+	if !isKnown {
+		isZero = quality.IsClassicBad(status)
+		d.areZeros[status] = isZero
+	}
+	return isZero
 }
 
 // isExportedFloat reports whether a cell is a NaN or an infinity that stands for itself, and not for a gap or a word.

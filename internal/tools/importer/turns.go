@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 )
 
 // Whatever its heading, a column of whole numbers may say which device a row is from. The rows show it in one of two ways.
@@ -12,36 +14,60 @@ import (
 const (
 	// leastTurns is how many rows each of its numbers must have, and mostDevices bounds the numbers.
 	leastTurns, mostDevices = 3, 1000
-	// A sensor must jump leastJumpRatio times as far from row to row as it does from one row of a device to the next.
-	leastJumpRatio = 5
+	// One of the first mostCompared sensors must jump leastJumpRatio times as far from row to row as from one row of a device to the next.
+	mostCompared, leastJumpRatio = 32, 5
 )
+
+// deviceRows are those of the sample that have the first row's names.
+type deviceRows struct {
+	rows []*row
+	// times is nil unless all can be read. numbers has those of the first sensors, and NaN for a cell that is none.
+	times   func() []int64
+	numbers func() map[int][]float64
+}
 
 // checkTurns fails if a column that was taken for a sensor tells devices apart.
 func (l *layout) checkTurns() error {
-	if !l.wide || len(l.values) < 2 || l.SensorColumns != nil {
+	if !l.wide || len(l.values) < 2 || l.SensorColumns != nil || len(l.sample) == 0 {
 		return nil
 	}
+	first := l.identity(l.sample[0])
+	d := deviceRows{rows: slices.DeleteFunc(slices.Clone(l.sample), func(r *row) bool { return l.identity(r) != first })}
+	d.times = sync.OnceValue(func() []int64 { return l.timesOf(d.rows) })
+	d.numbers = sync.OnceValue(func() map[int][]float64 { return d.parse(l.values[:min(len(l.values), mostCompared)]) })
 	for _, column := range l.values {
-		if groups := l.groupsBy(column); groups != nil && (l.takeTurns(column, groups) || l.startAgain(groups)) {
+		if groups := d.groupsBy(column); groups != nil && (d.takeTurns(column, groups) || d.startAgain(groups)) {
 			return fmt.Errorf("the column %[1]q seems to tell devices apart, whose readings would become one sensor; give --column device=%[1]q, or name the sensors with --sensor-columns", l.headings[column])
 		}
 	}
 	return nil
 }
 
-// groupsBy returns the positions of the sample's rows that have each number of a column, among those with the first row's names. It is nil unless those could be devices.
-func (l *layout) groupsBy(column int) (groups [][]int) {
-	var numbers []string
-	for i, r := range l.sample {
-		cell := r.cell(column)
-		if !isDigits(cell) || len(numbers) > mostDevices {
-			return nil
-		} else if l.identity(r) != l.identity(l.sample[0]) {
-			continue
+func (d *deviceRows) parse(columns []int) map[int][]float64 {
+	numbers := map[int][]float64{}
+	for _, column := range columns {
+		values := make([]float64, len(d.rows))
+		for i, r := range d.rows {
+			var err error
+			if values[i], err = strconv.ParseFloat(strings.Replace(r.cell(column), ",", ".", 1), 64); err != nil {
+				values[i] = math.NaN()
+			}
 		}
-		at := slices.Index(numbers, cell)
-		if at < 0 {
-			at, numbers, groups = len(numbers), append(numbers, cell), append(groups, nil)
+		numbers[column] = values
+	}
+	return numbers
+}
+
+// groupsBy returns the positions of the rows that have each number of a column. It is nil unless those could be devices.
+func (d *deviceRows) groupsBy(column int) (groups [][]int) {
+	positions := map[string]int{}
+	for i, r := range d.rows {
+		at, isKnown := positions[r.cell(column)]
+		if !isKnown {
+			if !isDigits(r.cell(column)) || len(groups) == mostDevices {
+				return nil
+			}
+			at, positions[r.cell(column)], groups = len(groups), len(groups), append(groups, nil)
 		}
 		groups[at] = append(groups[at], i)
 	}
@@ -51,66 +77,62 @@ func (l *layout) groupsBy(column int) (groups [][]int) {
 	return groups
 }
 
-// takeTurns reports whether each group comes again and again, and some sensor is much steadier within the groups than across them.
-func (l *layout) takeTurns(column int, groups [][]int) bool {
-	all := slices.Sorted(slices.Values(slices.Concat(groups...)))
-	// A round has a row of each group, and those of other names between them.
-	round := len(groups) * len(l.sample) / len(all)
+// takeTurns reports whether no group misses two rounds, and some sensor is much steadier within the groups than across them.
+func (d *deviceRows) takeTurns(column int, groups [][]int) bool {
 	for _, rows := range groups {
 		earlier := -1
-		for _, row := range append(slices.Clone(rows), len(l.sample)) {
-			if row-earlier > 2*round {
+		for _, row := range append(slices.Clip(rows), len(d.rows)) {
+			if row-earlier > 2*len(groups) {
 				return false
 			}
 			earlier = row
 		}
 	}
-	return slices.ContainsFunc(l.values, func(sensor int) bool {
+	all := where(len(d.rows), func(int) bool { return true })
+	for sensor, values := range d.numbers() {
 		var within float64
 		for _, rows := range groups {
-			within += l.variation(sensor, rows)
+			within += variation(values, rows)
 		}
 		// One that never moves within a group only follows from the column.
-		return sensor != column && within > 0 && l.variation(sensor, all) > leastJumpRatio*within
-	})
+		if sensor != column && within > 0 && variation(values, all) > leastJumpRatio*within {
+			return true
+		}
+	}
+	return false
 }
 
-// variation sums how far a column moves from each of some rows to the next.
-func (l *layout) variation(column int, rows []int) (sum float64) {
+// variation sums how far a sensor moves from each of some rows to the next.
+func variation(values []float64, rows []int) (sum float64) {
 	last := math.NaN()
 	for _, row := range rows {
-		cell := l.sample[row].cell(column)
-		value, err := strconv.ParseFloat(cell, 64)
-		if err != nil {
-			value, err = decimalMark(',').read(cell)
-		}
-		if step := math.Abs(value - last); err == nil && !math.IsNaN(step) {
+		if step := math.Abs(values[row] - last); !math.IsNaN(step) {
 			sum += step
 		}
-		if err == nil {
-			last = value
+		if !math.IsNaN(values[row]) {
+			last = values[row]
 		}
 	}
 	return sum
 }
 
 // startAgain reports whether the groups follow each other, and each covers much of the time of the one before.
-func (l *layout) startAgain(groups [][]int) bool {
+func (d *deviceRows) startAgain(groups [][]int) bool {
 	for i := 1; i < len(groups); i++ {
 		if groups[i][0] < groups[i-1][len(groups[i-1])-1] {
 			return false
 		}
 	}
-	times, hasTimes := l.sampleTimes()
+	times := d.times()
 	span := func(rows []int) (from, to int64) {
 		first, last := times[rows[0]], times[rows[len(rows)-1]]
 		return min(first, last), max(first, last)
 	}
-	for i := 1; i < len(groups) && hasTimes; i++ {
+	for i := 1; i < len(groups) && times != nil; i++ {
 		earlierFrom, earlierTo := span(groups[i-1])
 		if from, to := span(groups[i]); 2*(min(to, earlierTo)-max(from, earlierFrom)) <= to-from {
 			return false
 		}
 	}
-	return hasTimes
+	return times != nil
 }
