@@ -368,6 +368,9 @@ func TestASettingThatCannotWorkEndsTheCommand(t *testing.T) {
 
 func FuzzFormats(f *testing.F) {
 	f.Add("p/l/d", `{"ts": 1710324000, "a": {"v": "x\"", "t": 1710324000, "id": "b"}}`)
+	f.Add("p/l/d", `[{"bn": "a", "bt": 1710324000, "bv": 1, "u": "V", "v": 2, "x_": 1}, {"n": "b", "t": -1, "s": 1, "status": {"Code": 24, "y": 1}}]`)
+	f.Add("p/l/d", `{"MessageType": "ua-data", "Messages": [{"DataSetWriterId": 1, "Payload": {"a": {"Type": 19, "Body": 5}, "b": {"NodeId": {"Id": 1}, "UaType": 8, "Value": "1"}}}]}`)
+	f.Add("p/l/d", `{"tags": {"id": 1, "ts": 1710324000}, "a": 1, "a_quality": 24, "data": [{"ch": 1, "time": {"sec": 1}}, {"ch": 2, "time": "10:00:00", "date": ""}]}`)
 	f.Add("p/l/d", "readings,a=b x=\"1\n2\" 5\nreadings y=1")
 	f.Add("spBv1.0/g/NBIRTH/n", payloadOf(0, 0, valueOf("a", 1, 12, text(metricString, "x"))))
 	f.Fuzz(func(t *testing.T, topic, payload string) {
