@@ -23,6 +23,14 @@ func (x *execution) KeepsOldFunctions(view *catalog.View) bool {
 	return bind.KeepsOldFunctions(x.catalog, view)
 }
 
+// IsFirstReleaseBackup implements system.BackupSource. That program does not name itself, and skips
+// the kinds of table that it does not know. Later ones send the same query, and turn off the idle timeout.
+func (x *execution) IsFirstReleaseBackup() bool {
+	const query = "SELECT kind, name, coalesce(statement, '') FROM shoal.definitions ORDER BY position"
+	s := x.session.settings.current
+	return x.source.Text == query && s.ReadOnly && s.Isolation == settings.RepeatableRead && s.OwnTimeouts.IdleInTransaction == nil
+}
+
 // NextValues implements system.BackupSource. A snapshot can show a row and not yet the change of the
 // counter that numbered it. So this learns the newest versions from deletions that must fail, since
 // no counter is negative. It writes nothing, and full disks do not refuse it.

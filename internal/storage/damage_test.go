@@ -369,7 +369,7 @@ func TestDamageToASmallNewTableCostsOnlyTheRangesThatItHolds(t *testing.T) {
 
 // tablesOf lists a closed store's tables. It only reads, since a store that is opened may compact them.
 func tablesOf(t *testing.T, files vfs.FS, options ...pebble.SSTablesOption) []pebble.SSTableInfo {
-	db := must(disk.OpenReadOnly(disk.Options{FS: files, Dir: "data", Logger: slog.New(slog.DiscardHandler)}))
+	db := must(pebble.Open("data/pebble", &pebble.Options{FS: files, ReadOnly: true}))
 	tables := slices.Concat(must(db.SSTables(options...))...)
 	check(t, db.Close())
 	return tables

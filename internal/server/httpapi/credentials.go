@@ -65,7 +65,7 @@ func (a *api) identify(r *http.Request, offered credentials, current *catalog.Ca
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), passwordWait)
 	defer cancel()
-	return a.passwords.CheckInTurn(ctx, current, offered.user, offered.secret)
+	return a.passwords.Check(ctx, current, offered.user, offered.secret)
 }
 
 // stillWrites reports whether a later catalog lets the same caller write.

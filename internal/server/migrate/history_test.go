@@ -179,6 +179,17 @@ func TestAnOperatorCanGiveUpASilentVoter(t *testing.T) {
 	c.expectAll(0, 1)
 }
 
+func TestAClusterWhoseMajorityNeverReturnsIsRecoveredAndThenMigrated(t *testing.T) {
+	t.Parallel()
+	c := startOld(t, true)
+	c.stopWithHoles([3][]int{})
+	c.Upgrade(0)
+	awaitClosed(t, c.Cluster, 0, "a majority")
+	c.recover(2, 3)
+	c.expectAll(0)
+	c.Await(0, "6", versionQuery)
+}
+
 // Release 0.5.0 could be finalized before it had sealed all old history.
 func TestAMajorityThatIsSureOfItsHistoryMigratesAlone(t *testing.T) {
 	t.Parallel()

@@ -33,7 +33,7 @@ func TestChangedPasswordStopsWorking(t *testing.T) {
 		{after, "ops", "first pässword", false},
 		{after, "ops", "bell\a is not SASLprep", true},
 	} {
-		if _, got := checker.Check(step.catalog, step.name, step.password); got != step.want {
+		if _, got, err := checker.Check(t.Context(), step.catalog, step.name, step.password); err != nil || got != step.want {
 			t.Errorf("%s with %q: got %v", step.name, step.password, got)
 		}
 	}

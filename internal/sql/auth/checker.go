@@ -47,14 +47,8 @@ type PasswordChecker struct {
 
 type anyTurn struct{}
 
-// Check returns the identity of a user, if the password is theirs.
-func (p *PasswordChecker) Check(c *catalog.Catalog, name, password string) (Identity, bool) {
-	identity, ok, _ := p.CheckInTurn(context.Background(), c, name, password) // That never ends.
-	return identity, ok
-}
-
-// CheckInTurn is Check that fails if ctx ends while it waits for other checks.
-func (p *PasswordChecker) CheckInTurn(ctx context.Context, c *catalog.Catalog, name, password string) (_ Identity, ok bool, _ error) {
+// Check returns the identity of a user, if the password is theirs. It fails if ctx ends while it waits for other checks.
+func (p *PasswordChecker) Check(ctx context.Context, c *catalog.Catalog, name, password string) (_ Identity, ok bool, _ error) {
 	user := c.Users[name]
 	if user == nil {
 		return Identity{}, false, nil

@@ -25,6 +25,9 @@ type BackupSource interface {
 	ClusterID() string
 	// KeepsOldFunctions reports whether a view needs catalog.FunctionsOption to be made again as it is.
 	KeepsOldFunctions(*catalog.View) bool
+	// IsFirstReleaseBackup reports whether the statement is the one with which the backup command of
+	// release 0.1.0 lists the tables.
+	IsFirstReleaseBackup() bool
 	// NextValues returns the value that each sequence would give out next, now.
 	NextValues([]*catalog.Sequence) ([]Counter, error)
 	// JoinRestore lets the session use the tables that a restore has closed. Unless only is 0, it can then write no table but that.
@@ -50,6 +53,10 @@ type definition struct {
 
 func definitions() *View {
 	view := newView(catalog.AnyRole, func(s Session) ([]definition, error) {
+		if s.IsFirstReleaseBackup() {
+			return nil, sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState,
+				"the backup command of release 0.1.0 would leave out the text readings of this cluster; use the program that the nodes run")
+		}
 		hidden := func(id catalog.TableID) int64 { return s.Catalog().Retention(id).Freed }
 		if snapshot, err := s.ExportedSnapshot(); err == nil {
 			if err := checkWhole(snapshot.Catalog); err != nil {

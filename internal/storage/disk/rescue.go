@@ -147,9 +147,6 @@ func copyReadable(ctx context.Context, options Options, copyRanges func(*Rescuer
 	return asDamage(err)
 }
 
-// OpenReadOnly opens a closed store's database, even if it is damaged, and changes none of its data.
-func OpenReadOnly(options Options) (*pebble.DB, error) { return (&DB{options: options}).openDamaged() }
-
 // missingTable finds the number in Pebble's error for a table that is gone.
 var missingTable = regexp.MustCompile(`file (\d+) \(type sstable\) unknown`)
 

@@ -91,3 +91,13 @@ func TestAKindOfDefinitionThatIsNotKnownIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// The first release's backup skips the tables of text. These are the statements that it starts with.
+func TestTheFirstReleasesBackupIsRefused(t *testing.T) {
+	const begin, list = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", `SELECT kind, name, coalesce(statement, '') FROM shoal.definitions ORDER BY position`
+	connection := nodetest.Start(t, 1).Connect(0)
+	mustRun(t, connection, list, begin, "SELECT now()", "SELECT * FROM shoal.definitions")
+	if _, err := connection.Exec(t.Context(), list); err == nil || !strings.Contains(err.Error(), "text readings") {
+		t.Errorf("got %v", err)
+	}
+}
