@@ -9,7 +9,7 @@ func TestRollbacks(t *testing.T) {
 		s.diskLosses, s.unfinalized, s.tuning.HistoryBytesPerSecond = []diskLoss{oldMachine, oldMachine}, false, 1<<20
 		if c.chance(0.5) {
 			// Few other faults leave the deposed leaders standing.
-			s.faultPause, s.aimedFaults, s.absences = 4*s.length, 0, false
+			s.faultPause, s.aimedFaults, s.absences = s.length, 0, false
 		}
 	}, func(r Report) int { return r.Rollbacks })
 }
