@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -72,6 +73,7 @@ func (c *simulation) loseDisk(loss diskLoss, within time.Duration) {
 	})
 	c.onExposure = nil
 	c.report.DiskLosses++
+	victim = cmp.Or(c.unexposed, victim)
 	backup := backups[victim.id-1]
 	switch loss {
 	case emptyDisk:
@@ -87,6 +89,7 @@ func (c *simulation) loseDisk(loss diskLoss, within time.Duration) {
 		mixed.ranges, mixed.archive = backup.ranges, backup.archive
 		c.restore(victim, mixed)
 	case oldVolume:
+		c.unexposed, victim.rolledBackIn = victim, victim.epoch
 		if !c.setup.unfinalized {
 			c.restore(victim, backup)
 			break
@@ -189,7 +192,13 @@ func (c *simulation) repair() {
 // heal blocks the calling client until every range and the clock could lose another disk.
 // It does what the balancer and the meta range would.
 func (c *simulation) heal() {
-	for !c.healed() {
+	for {
+		if n := c.unexposed; n != nil && (n.retired || n.epoch != n.rolledBackIn) {
+			c.unexposed = nil
+		}
+		if c.healed() {
+			break
+		}
 		if slices.ContainsFunc(c.keepers.Nodes(), func(id topology.NodeID) bool { return c.node(id).retired }) {
 			c.replaceKeepers()
 		}

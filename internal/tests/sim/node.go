@@ -38,6 +38,8 @@ type node struct {
 	// lives counts those that have begun. uptimeAhead is how far the last server left the uptime ahead of the world's time.
 	lives       uint64
 	uptimeAhead time.Duration
+	// epoch is the last that a server has reported, and rolledBackIn that of the last rollback.
+	epoch, rolledBackIn replica.Epoch
 	// server is nil while the node is down. refuses then says whether its peers can tell.
 	server  *server
 	refuses bool
@@ -155,7 +157,10 @@ func (s *server) open() (err error) {
 		Seed:    s.random.Uint64(), Logger: s.logger(), Tuning: c.setup.tuning,
 		HasHistory: hasHistory,
 		OnEntry:    func(entry replica.Entry) { s.readReplicas.Committed(entry) },
-		OnVerdict:  func(epoch replica.Epoch) { s.clock.Judge(uint64(epoch)) },
+		OnVerdict: func(epoch replica.Epoch) {
+			n.epoch = epoch
+			s.clock.Judge(uint64(epoch))
+		},
 		OnFailure: func(err error) {
 			if !errors.Is(err, errDiskFailed) {
 				c.failf("node %d stops: %v", n.id, err)

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"shoal/internal/router/directory"
 	"shoal/internal/values/topology"
 )
 
@@ -13,14 +15,17 @@ func (c *simulation) rollBackMachine() {
 	// The ranges of a new cluster have only one voter, and an image from then would not know better.
 	c.healBetweenLosses()
 	c.clients.sleep(c.between(0, time.Second))
-	entry := pick(c.world, c.ranges()...)
-	voters := nodesOf(entry.Range, true)
-	// A leader that is left behind does not know that it has been deposed.
-	behind := pick(c.world, append(voters, entry.Leader(), entry.Leader())...)
-	victim := c.node(pick(c.world, slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool { return id == behind })...))
-	if victim.retired || behind == 0 {
+	ranges := slices.DeleteFunc(c.ranges(), func(e directory.Entry) bool {
+		return c.unexposed != nil && !slices.Contains(nodesOf(e.Range, true), c.unexposed.id)
+	})
+	if len(ranges) == 0 {
 		return
 	}
+	entry := pick(c.world, ranges...)
+	voters := nodesOf(entry.Range, true)
+	victim := cmp.Or(c.unexposed, c.node(pick(c.world, voters...)))
+	// A leader that is left behind does not know that it has been deposed.
+	behind := pick(c.world, slices.DeleteFunc(append(slices.Clone(voters), entry.Leader(), entry.Leader()), func(id topology.NodeID) bool { return id == victim.id || id == 0 })...)
 	missed := map[topology.NodeID]bool{behind: true}
 	for _, n := range c.nodes {
 		missed[n.id] = missed[n.id] || !slices.Contains(voters, n.id) && c.chance(0.3)
@@ -28,6 +33,7 @@ func (c *simulation) rollBackMachine() {
 	// If only the replicas are kept apart, both sides have the clock and clients.
 	cut := pick(c.world, c.cut, c.cutReplicas, c.cutReplicas)
 	apart := func(from, to topology.NodeID) bool { return missed[from] != missed[to] }
+	c.unexposed, victim.rolledBackIn = victim, victim.epoch
 	image, heal := victim.disk.clone(), cut(apart)
 	c.clients.sleep(c.between(0, pick(c.world, 200*time.Millisecond, 1500*time.Millisecond, 1500*time.Millisecond)))
 

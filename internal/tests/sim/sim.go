@@ -184,6 +184,8 @@ type simulation struct {
 	onExposure func(holders []topology.NodeID)
 	// wounded is set from the start, and from each disk loss, until the cluster has healed.
 	wounded bool
+	// unexposed is a node that was rolled back, and that a peer may yet expose. It then gives up all its replicas, so no other may lose its disk.
+	unexposed *node
 	// finalized is set once a run that began unfinalized has reached version 7.
 	finalized bool
 	// sealing is set while the keepers are being replaced.
