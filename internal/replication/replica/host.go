@@ -51,6 +51,7 @@ type Host struct {
 	// rejoinUntil is how long new replicas rejoin, though the others have.
 	rejoinUntil  time.Duration
 	raftWarnings raftWarnings
+	awaited      awaitedNodes
 
 	// ordered is sorted by range id. It is replaced, never changed in place, so a loop over it
 	// survives additions and removals.
@@ -119,6 +120,8 @@ func Open(config Config) (*Host, error) {
 	h.sender.host, h.receiver.host, h.history.host = h, h, h
 	h.checkpoints.host, h.trimmer.host, h.shutdown.host, h.remnants.host = h, h, h, h
 	h.beat = beat{host: h, period: tickInterval}
+	h.awaited.heardAt = map[topology.NodeID]time.Duration{}
+	h.awaited.shown.Store(new([]topology.NodeID))
 	h.locals.table.Store(&localTable{})
 	h.flushStep = h.step(h.flush)
 	if config.Lives == nil {
@@ -263,6 +266,8 @@ func (h *Host) handle(m *message) {
 		h.handleNews(m)
 	case kindMergeStep:
 		h.handleMergeStep(m)
+	case kindAwaited:
+		h.handleAwaited(m)
 	case kindAskLogEnd:
 		h.answerLogEnd(m)
 	default:
@@ -432,6 +437,7 @@ func (h *Host) tick(stalled time.Duration) {
 		r.tick()
 	}
 	h.reviewRejoins()
+	h.reviewAwaited()
 	h.sender.tick()
 	h.receiver.tick()
 	h.history.tick()

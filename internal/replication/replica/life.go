@@ -5,7 +5,6 @@ import (
 
 	"shoal/internal/system/life"
 	"shoal/internal/system/wait"
-	"shoal/internal/values/topology"
 )
 
 // Life names a stretch of time in which a node's disk cannot have been rolled back unnoticed. It is random, and never 0.
@@ -17,12 +16,6 @@ type Lives interface {
 	Current() Life
 	// Renew ends the present life, for a reason that the Host has found.
 	Renew(why string)
-}
-
-// Wait says why a range is stopped though most of its voters answer: some cannot prove their disks current. It ends when
-// the Missing return, or an operator vouches for the Suspects. Neither list is empty or ever changed.
-type Wait struct {
-	Missing, Suspects []topology.NodeID
 }
 
 // Finalize tells the Host that the cluster has reached version 7, from which ranges record their members' lives.

@@ -141,6 +141,8 @@ const (
 
 	// kindSuspect is no message, but a byte before one whose sender is suspect.
 	kindSuspect messageKind = 64
+	// kindAwaited says that a range waits for node number, because the receiver is suspect.
+	kindAwaited messageKind = 65
 )
 
 // message goes from one replica of a range to another.

@@ -205,30 +205,3 @@ func (r *replica) canFormQuorum(present func(*member) bool) bool {
 		return trusted
 	})
 }
-
-// wait returns nil unless the range lacks a quorum only because of its suspects.
-func (r *replica) wait() *Wait {
-	h, voters := r.host, r.state.members
-	if !h.liveness.anyMissing && len(r.divergedMembers) == 0 {
-		return nil
-	}
-	present := func(m *member) bool {
-		return m.ID == r.self || !h.liveness.missing(h.liveness.peer(m.Node)) && !r.hasDiverged(m) && !r.hasForgotten(m)
-	}
-	if r.canFormQuorum(present) || !voters.majority(present) {
-		return nil
-	}
-	w := &Wait{}
-	for i := range voters {
-		switch m := &voters[i]; {
-		case !m.Role.Votes():
-		case !present(m):
-			w.Missing = append(w.Missing, m.Node)
-		case r.seemsSuspect(m):
-			w.Suspects = append(w.Suspects, m.Node)
-		}
-	}
-	slices.Sort(w.Missing)
-	slices.Sort(w.Suspects)
-	return w
-}

@@ -76,7 +76,8 @@ type replica struct {
 	activeUntil time.Duration
 
 	// vouchedLife is the last for which the replica has taken an operator's word.
-	vouchedLife Life
+	vouchedLife    Life
+	toldSuspectsAt time.Duration
 	// rejoin is set while a replica whose range has no lives may lack entries that it acknowledged. rejoiningUntil says how long others count as such.
 	rejoin         *rejoin
 	rejoiningUntil map[topology.NodeID]time.Duration
@@ -454,6 +455,10 @@ func (r *replica) handleRaft(m *message) {
 	if m.suspect && !fromLeader(m.raft) {
 		r.tellOfClearing(m.node)
 	}
+	if m.raft.GetType() == raftpb.MsgPreVote {
+		// It may have yet to hear that it votes.
+		r.takeVouch()
+	}
 	switch kind := m.raft.GetType(); {
 	case kind == raftpb.MsgTransferLeader:
 		// A leader that has just been deposed forwards these. Raft would drop all proposals
@@ -542,7 +547,9 @@ func (r *replica) tick() {
 		}
 		return
 	}
-	r.takeVouch()
+	if r.role().Votes() {
+		r.takeVouch()
+	}
 	r.tickRejoin()
 	if h.now >= r.lastWriteAt+commitLoggedWithin {
 		r.recordLastCommit()
@@ -550,6 +557,7 @@ func (r *replica) tick() {
 	if r.local != nil {
 		wait := r.wait()
 		r.local.wait.Store(wait)
+		r.tellSuspects(wait)
 		r.local.stranded.Store(!r.counts() || wait != nil || h.liveness.lacksMajority(r.state.members))
 	}
 	r.writes.expire()

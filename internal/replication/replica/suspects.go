@@ -112,9 +112,10 @@ func (h *Host) beginLife() {
 }
 
 // takeVouch skips the terms that the replica may have forgotten. So if the operator is wrong, the holder of lost entries can tell: see conflictsWith.
+// That deposes any leader, so it is only for a voter.
 func (r *replica) takeVouch() {
 	h := r.host
-	if !h.vouched || !r.role().Votes() || !r.isSuspect() && r.rejoin == nil {
+	if !h.vouched || !r.isSuspect() && r.rejoin == nil {
 		return
 	}
 	r.vouchedLife, r.rejoin = h.life, nil

@@ -320,6 +320,40 @@ func TestANewMemberIsSuspectUntilItsLifeIsRecorded(t *testing.T) {
 	}
 }
 
+// By its own members, node 2 could go on with nodes 1 and 3.
+func TestASuspectThatIsBehindHearsThatARangeWaitsForIt(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.crash(2)
+	c.mustChange(devices, Move{From: 3, To: 4})
+	c.crash(4)
+	c.run(5 * time.Second)
+	c.start(2)
+	c.propose(1, devices, testKey(1))
+	c.await("node 2 to hear", 3*time.Second, func() bool { return slices.Equal(c.node(2).host.Awaited(), []topology.NodeID{4}) })
+	c.vouch(2)
+	c.run(2 * time.Second)
+	if c.mustServeWithin(time.Second); len(c.node(2).host.Awaited()) > 0 {
+		t.Error("it still says that it is awaited")
+	}
+}
+
+func TestAVouchReachesAVoterThatTakesItselfForALearner(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.lose = func(_, to topology.NodeID, m message) bool {
+		return to == 4 && (m.kind == kindNews || slices.ContainsFunc(m.raft.GetEntries(), func(e *raftpb.Entry) bool { return kindOf(e) == commandMembers }))
+	}
+	c.mustChange(devices, Move{From: 3, To: 4})
+	c.crashAll()
+	c.lose = nil
+	c.start(1)
+	c.start(4)
+	c.vouch(1, 4)
+	if c.run(time.Millisecond); c.replica(4, devices).role().Votes() {
+		t.Fatal("node 4 knows that it votes")
+	}
+	c.mustServeWithin(5 * time.Second)
+}
+
 func TestASuspectCandidateGetsNoSecondVoteInATerm(t *testing.T) {
 	for _, fromSuspect := range []bool{false, true} {
 		c := newCluster(t, 1, 3, 3)

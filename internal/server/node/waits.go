@@ -21,6 +21,7 @@ func (n *Node) knownWaits() map[topology.NodeID]backend.Awaited {
 		waits[suspect] = awaited
 	}
 	note(n.ID(), n.clock.Awaited())
+	note(n.ID(), n.host.Awaited())
 	for _, local := range n.host.Overlapping(keys.Span{Start: keys.Min, End: keys.Max}, []*replica.Local{n.host.LookupID(topology.MetaRange)}) {
 		if local == nil {
 			continue

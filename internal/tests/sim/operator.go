@@ -7,23 +7,17 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// endWaits is the operator, who vouches for a node only if some node says that it waits for one that is gone for good.
+// endWaits is the operator, who vouches for a node only if that says that it waits for one that is gone for good.
 // No other node's disk is rolled back before that has been replaced. Every other wait must end unaided.
 func (s *server) endWaits(ranges []replica.RangeStatus) {
-	c := s.cluster
-	vouchIfLost := func(awaited, suspects []topology.NodeID) {
-		for _, id := range suspects {
-			if suspect := c.node(id).server; suspect != nil && slices.ContainsFunc(awaited, func(id topology.NodeID) bool { return c.node(id).retired }) {
-				suspect.do(0, suspect.vouch)
-			}
+	awaited := slices.Concat(s.clock.Awaited(), s.host.Awaited())
+	for _, held := range ranges {
+		if w := held.Wait; w != nil && slices.Contains(w.Suspects, s.node.id) {
+			awaited = append(awaited, w.Missing...)
 		}
 	}
-	vouchIfLost(s.clock.Awaited(), []topology.NodeID{s.node.id})
-	// A suspect that is behind may not know that it is needed.
-	for _, held := range ranges {
-		if held.Wait != nil {
-			vouchIfLost(held.Wait.Missing, held.Wait.Suspects)
-		}
+	if slices.ContainsFunc(awaited, func(id topology.NodeID) bool { return s.cluster.node(id).retired }) {
+		s.vouch()
 	}
 }
 
