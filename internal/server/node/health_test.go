@@ -50,7 +50,7 @@ func TestNodeIsNotReadyWhileItsRangeHasNoMajority(t *testing.T) {
 		t.Fatal(err)
 	}
 	survivor := int(voters[0]) - 1
-	c.Crash(int(voters[1])-1, int(voters[2])-1)
+	c.Kill(int(voters[1])-1, int(voters[2])-1)
 	c.Eventually(func(ctx context.Context) error {
 		if err := c.Node(survivor).Ready(ctx); err == nil || !strings.Contains(err.Error(), "has no majority that this node can reach") {
 			return fmt.Errorf("Ready gave %w", err)

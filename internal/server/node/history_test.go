@@ -65,6 +65,7 @@ func TestADeadNodeWithTheLastCopyOfANewSegmentIsNotRelieved(t *testing.T) {
 		c.LoseSegments(slot)
 		c.Restart(slot)
 	}
+	c.Vouch(0, 1)
 	c.Eventually(func(ctx context.Context) error {
 		done, err := c.Node(0).Admin().Relieved(ctx, 3)
 		if done {

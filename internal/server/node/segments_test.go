@@ -203,6 +203,7 @@ func TestADeadNodeThatMayHaveTheLastCopiesIsNotRelieved(t *testing.T) {
 		c.LoseSegments(slot)
 		c.Restart(slot)
 	}
+	c.Vouch(0, 1)
 	c.Await(0, "no copy", "SELECT DISTINCT problem FROM shoal.segments")
 	c.Eventually(func(ctx context.Context) error {
 		if _, err := c.Node(0).Admin().Relieved(ctx, 3); err == nil || !strings.Contains(err.Error(), "last copy") {
