@@ -3,6 +3,7 @@
 package shm
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -75,7 +76,14 @@ func segmentPath(dir, folder string) (string, error) {
 	return path, nil
 }
 
+// errOnDisk refuses a root whose files would outlast a reboot, and go back with an image of the disk.
+var errOnDisk = errors.New("it is no tmpfs, but a folder on a disk")
+
 func privateDir(root string) (string, error) {
+	var system unix.Statfs_t
+	if err := unix.Statfs(root, &system); err != nil || system.Type != unix.TMPFS_MAGIC {
+		return "", fmt.Errorf("%s: %w", root, cmp.Or(err, errOnDisk))
+	}
 	dir := filepath.Join(root, fmt.Sprint("shoal-", os.Geteuid()))
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return "", err

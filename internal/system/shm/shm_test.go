@@ -1,10 +1,13 @@
 package shm
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestASegmentLastsAsLongAsItsFolderAndHasOneUser(t *testing.T) {
@@ -14,7 +17,8 @@ func TestASegmentLastsAsLongAsItsFolderAndHasOneUser(t *testing.T) {
 }
 
 func testSegment(t *testing.T, folder string) {
-	root := t.TempDir()
+	root := must(os.MkdirTemp(Root, ""))
+	defer os.RemoveAll(root)
 	if err := os.Mkdir(folder, 0o700); err != nil {
 		t.Fatal(err)
 	}
@@ -52,6 +56,17 @@ func testSegment(t *testing.T, folder string) {
 	use(t.TempDir(), func(*Segment) {})
 	if dir, _ := privateDir(root); len(must(os.ReadDir(dir))) != 1 {
 		t.Error("the segment outlasted its folder")
+	}
+}
+
+func TestAFolderOnADiskIsNoSharedMemory(t *testing.T) {
+	root := t.TempDir()
+	var system unix.Statfs_t
+	if err := unix.Statfs(root, &system); err != nil || system.Type == unix.TMPFS_MAGIC {
+		t.Skip("needs a temporary folder on a disk")
+	}
+	if _, err := Open(root, t.TempDir()); !errors.Is(err, errOnDisk) {
+		t.Errorf("got %v", err)
 	}
 }
 
