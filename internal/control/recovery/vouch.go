@@ -41,6 +41,9 @@ func Vouch(ctx context.Context, t *transport.Transport, address string, nodes []
 	ctx, cancel := context.WithTimeout(ctx, 3*surveyTimeout)
 	defer cancel()
 	found, err := transport.CallValueAt[[]Vouching](ctx, t, address, kindVouchFor, words)
+	if sqlstate.Is(err, sqlstate.Unsupported) {
+		return nil, sqlstate.Errorf(sqlstate.Unsupported, "the node at %s runs the last release; give the peer address of one that has been upgraded", address)
+	}
 	if err == nil {
 		_, err = transport.CallValueAt[[]Vouching](ctx, t, address, kindVouchFor, found)
 	}
@@ -79,6 +82,10 @@ func (v voucher) tell(ctx context.Context, word Vouching) (Vouching, error) {
 		return word, sqlstate.Errorf(pgerrcode.UndefinedObject, "node %d is no member of the cluster", word.Node)
 	}
 	answer, err := transport.CallValue[Vouching](ctx, v.transport, word.Node, kindVouch, word)
+	if sqlstate.Is(err, sqlstate.Unsupported) {
+		// A node of release 0.5.0 waits for nobody's word.
+		return word, nil
+	}
 	if err != nil && !sqlstate.Is(err, pgerrcode.ObjectNotInPrerequisiteState) {
 		err = sqlstate.Errorf(sqlstate.Unavailable, "node %d at %s does not answer (%v); name only nodes that are running, and not the one that they wait for", node.ID, node.PeerAddress, err)
 	}

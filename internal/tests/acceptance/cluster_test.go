@@ -58,7 +58,12 @@ func startCluster(t *testing.T, dir string, nodes int) *cluster {
 
 func runLocal(t *testing.T, dir string, flags ...string) *cluster {
 	t.Helper()
-	c := &cluster{process: exec.Command(clitest.Program(t), append([]string{"local", "--dir", dir, "--base-port", "0"}, flags...)...)}
+	return runLocalOf(t, clitest.Program(t), dir, flags...)
+}
+
+func runLocalOf(t *testing.T, program, dir string, flags ...string) *cluster {
+	t.Helper()
+	c := &cluster{process: exec.Command(program, append([]string{"local", "--dir", dir, "--base-port", "0"}, flags...)...)}
 	c.process.Stderr = t.Output()
 	output, err := c.process.StdoutPipe()
 	check(t, err)

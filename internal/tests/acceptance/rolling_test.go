@@ -112,6 +112,20 @@ func TestUpgradeFromTheLastRelease(t *testing.T) {
 	upgradeUnderLoad(t, *lastRelease, clitest.Program(t))
 }
 
+func TestUpgradeFromTheLastReleaseCanLoseANodeHalfway(t *testing.T) {
+	if *lastRelease == "" {
+		t.Skip("needs -last-release")
+	}
+	dir := t.TempDir()
+	c := runLocalOf(t, *lastRelease, dir, "--nodes", "3")
+	c.switchProgram(t, 0, clitest.Program(t))
+	c.stopNode(t, 2)
+	through := []string{"--keys", filepath.Join(dir, "keys"), "--peer", c.flag(0, "--peer")}
+	mustShoal(t, append([]string{"vouch", "1", "2"}, through...)...)
+	mustShoal(t, append([]string{"recover", "--lost", "3", "--apply"}, through...)...)
+	c.connect(t, 1).await("1 2", "SELECT node_id FROM shoal.nodes WHERE state = 'live' ORDER BY 1")
+}
+
 func TestUpgradeToTheNextRelease(t *testing.T) {
 	own, next := clitest.Program(t), buildNextRelease(t)
 
