@@ -92,17 +92,22 @@ func (c *Clock) Suspect() bool {
 	return c.suspect() && c.set.Contains(c.self)
 }
 
-// Awaited returns the keepers that this one has yet to hear before it may answer. It is empty unless the node is a suspect keeper.
-func (c *Clock) Awaited() (silent []topology.NodeID) {
+// Awaited returns the keepers that this one has yet to hear before it may answer. It is empty unless the node is a suspect keeper,
+// and has heard a majority: no word could start the clock without one. alike are the others that report, but answer no read either.
+func (c *Clock) Awaited() (silent, alike []topology.NodeID) {
 	c.lock()
 	defer c.unlock()
-	if c.rejoin.round == 0 || c.now < c.rejoin.startedAt+MissingAfter/2 {
-		return nil
+	if c.rejoin.round == 0 || c.now < c.rejoin.startedAt+MissingAfter/2 || count(c.rejoin.heard) < c.set.majority() {
+		return nil, nil
 	}
 	for i, node := range c.set.Nodes() {
-		if !c.rejoin.heard[i] && node != c.self {
+		switch {
+		case node == c.self:
+		case !c.rejoin.heard[i]:
 			silent = append(silent, node)
+		case c.reader.answers[i].round < c.firstRound:
+			alike = append(alike, node)
 		}
 	}
-	return silent
+	return silent, alike
 }

@@ -45,7 +45,7 @@ func TestARolledBackKeeperWaitsForASilentOneWithoutLimit(t *testing.T) {
 				b.kill()
 				b.start()
 				w.mustRefuse(3, late/2)
-				if awaited := b.clock.Awaited(); late > 0 && !slices.Equal(awaited, []topology.NodeID{1}) {
+				if awaited, _ := b.clock.Awaited(); late > 0 && !slices.Equal(awaited, []topology.NodeID{1}) {
 					t.Errorf("it says that it waits for %v", awaited)
 				}
 				w.node(1).start()
@@ -53,6 +53,27 @@ func TestARolledBackKeeperWaitsForASilentOneWithoutLimit(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAKeeperAsksForAWordOnlyIfThatWouldStartTheClock(t *testing.T) {
+	w := newWorld(t, 4, 3, 1, 2, 3)
+	w.mustRead(1)
+	expect := func(want string) {
+		t.Helper()
+		w.mustRefuse(2, 3*time.Second)
+		if got := fmt.Sprint(w.node(2).clock.Awaited()); got != want {
+			t.Errorf("the silent keepers, and the other suspects, are %s; want %s", got, want)
+		}
+	}
+	for id := range topology.NodeID(3) {
+		w.node(id + 1).crash()
+	}
+	w.node(2).start()
+	expect("[] []")
+	w.node(3).start()
+	expect("[1] [3]")
+	w.node(3).clock.Vouch(w.node(3).clock.life)
+	expect("[1] []")
 }
 
 func TestKeepersWhoseProcessesRestartWaitForNobody(t *testing.T) {

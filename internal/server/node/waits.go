@@ -20,7 +20,10 @@ func (n *Node) knownWaits() map[topology.NodeID]backend.Awaited {
 		awaited.Add(missing...)
 		waits[suspect] = awaited
 	}
-	note(n.ID(), n.clock.Awaited())
+	silent, alike := n.clock.Awaited()
+	for _, keeper := range append(alike, n.ID()) {
+		note(keeper, silent)
+	}
 	note(n.ID(), n.host.Awaited())
 	for _, local := range n.host.Overlapping(keys.Span{Start: keys.Min, End: keys.Max}, []*replica.Local{n.host.LookupID(topology.MetaRange)}) {
 		if local == nil {

@@ -10,7 +10,8 @@ import (
 // endWaits is the operator, who vouches for a node only if that says that it waits for one that is gone for good.
 // No other node's disk is rolled back before that has been replaced. Every other wait must end unaided.
 func (s *server) endWaits(ranges []replica.RangeStatus) {
-	awaited := slices.Concat(s.clock.Awaited(), s.host.Awaited())
+	silent, _ := s.clock.Awaited()
+	awaited := slices.Concat(silent, s.host.Awaited())
 	for _, held := range ranges {
 		if w := held.Wait; w != nil && slices.Contains(w.Suspects, s.node.id) {
 			awaited = append(awaited, w.Missing...)
