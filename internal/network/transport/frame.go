@@ -49,9 +49,9 @@ func appendHeader(dst []byte, f frame) []byte {
 type connection struct {
 	socket *socket
 	secure *tls.Conn
-	// peer is the node at the other end, and standing what it said of itself.
-	peer     topology.NodeID
-	standing Standing
+	// peer is the node at the other end, and eras what it said of itself.
+	peer topology.NodeID
+	eras Eras
 	// buffer[start:end] has been received and not yet returned.
 	buffer     []byte
 	start, end int

@@ -24,7 +24,7 @@ var (
 type greeting struct {
 	Program version.Program
 	Identity
-	Standing
+	Eras
 	// Wanted is the node being dialled, or 0 for any.
 	Wanted topology.NodeID
 	Lane   lane
@@ -36,7 +36,7 @@ type greeting struct {
 type verdict struct {
 	Program version.Program
 	Identity
-	Standing
+	Eras
 	Refusal string
 	// Removed says that the dialler is no member of the cluster.
 	Removed bool
@@ -48,7 +48,7 @@ type verdict struct {
 }
 
 func (t *Transport) connect(ctx context.Context, address string, hello greeting) (*connection, error) {
-	hello.Program, hello.Identity, hello.Standing = version.Own(), t.config.Identity, t.standing()
+	hello.Program, hello.Identity, hello.Eras = version.Own(), t.config.Identity, t.eras()
 	if address == "" {
 		return nil, errors.New("its address is not known yet")
 	}
@@ -71,16 +71,16 @@ func (t *Transport) connect(ctx context.Context, address string, hello greeting)
 			return fmt.Errorf("%w: the node at %s belongs to cluster %s, not %s", ErrWrongCluster, address, answer.Cluster, t.config.Cluster)
 		}
 		// A node that has not heard of the last recovery may be of the history that was given up.
-		if answer.Removed && answer.Era >= t.standing().Era && t.config.OnRemoved != nil {
+		if answer.Removed && answer.Era >= t.eras().Era && t.config.OnRemoved != nil {
 			t.config.OnRemoved()
 		}
-		if own := t.standing(); answer.Taken && answer.Era >= own.Era && answer.Revision > own.Revision && t.config.OnIDTaken != nil {
+		if own := t.eras(); answer.Taken && answer.Era >= own.Era && answer.Revision > own.Revision && t.config.OnIDTaken != nil {
 			t.config.OnIDTaken()
 		}
-		if err := t.checkMember(answer.Node, answer.Standing); err != nil {
+		if err := t.checkMember(answer.Node, answer.Eras); err != nil {
 			return fmt.Errorf("%w: %w", ErrRefused, err)
 		}
-		if err := t.checkProgram(answer.Node, answer.Program, answer.Standing); err != nil {
+		if err := t.checkProgram(answer.Node, answer.Program, answer.Eras); err != nil {
 			return fmt.Errorf("%w: %w", ErrRefused, err)
 		}
 		if answer.Refusal != "" {
@@ -95,7 +95,7 @@ func (t *Transport) connect(ctx context.Context, address string, hello greeting)
 		if answer.Introduction != nil {
 			t.takeIntroduction(answer.Introduction)
 		}
-		c.peer, c.standing = answer.Node, answer.Standing
+		c.peer, c.eras = answer.Node, answer.Eras
 		return nil
 	})
 }
@@ -106,13 +106,13 @@ func (t *Transport) welcome(raw net.Conn) (*connection, greeting, error) {
 		if err := c.readJSON(&hello); err != nil {
 			return err
 		}
-		c.peer, c.standing = hello.Node, hello.Standing
-		outsider := t.checkMember(hello.Node, hello.Standing)
+		c.peer, c.eras = hello.Node, hello.Eras
+		outsider := t.checkMember(hello.Node, hello.Eras)
 		refusal := t.refusal(hello, outsider)
-		answer := verdict{Program: version.Own(), Identity: t.config.Identity, Standing: t.standing(), Refusal: refusal, Taken: errors.Is(outsider, errIDTaken)}
+		answer := verdict{Program: version.Own(), Identity: t.config.Identity, Eras: t.eras(), Refusal: refusal, Taken: errors.Is(outsider, errIDTaken)}
 		answer.Removed = outsider != nil && !answer.Taken
 		if hello.Cluster == t.Cluster() && hello.Era > answer.Era {
-			t.askStanding(hello.Address)
+			t.askEras(hello.Address)
 		}
 		if refusal == "" && hello.Introduction != nil {
 			t.takeIntroduction(hello.Introduction)
@@ -133,7 +133,7 @@ func (t *Transport) welcome(raw net.Conn) (*connection, greeting, error) {
 
 func (t *Transport) refusal(hello greeting, outsider error) string {
 	joining := hello.Node == 0 && hello.Cluster == ""
-	switch mismatch := t.checkProgram(hello.Node, hello.Program, hello.Standing); {
+	switch mismatch := t.checkProgram(hello.Node, hello.Program, hello.Eras); {
 	case mismatch != nil:
 		return mismatch.Error()
 	case !joining && hello.Cluster != t.config.Cluster:

@@ -51,7 +51,7 @@ func (t *Transport) takeIntroduction(other *introduction) {
 
 // isTwin reports whether the other end is a second process with this node's id. After a recovery, another folder may have that too.
 func (t *Transport) isTwin(other Identity, folder string, said *introduction) bool {
-	return said != nil && folder == t.standing().Folder && other.Cluster == t.Cluster() && other.Node == t.Self() && said.Process != t.process
+	return said != nil && folder == t.eras().Folder && other.Cluster == t.Cluster() && other.Node == t.Self() && said.Process != t.process
 }
 
 // yieldTo ends this process's claim to its id.

@@ -173,8 +173,8 @@ func (l *link) run(c *connection) {
 	go l.writeAll()
 	for admittedIn := uint64(0); ; {
 		f, err := c.readFrame()
-		if era := t.standing().Era; err == nil && era != admittedIn {
-			admittedIn, err = era, t.checkMember(c.peer, c.standing)
+		if era := t.eras().Era; err == nil && era != admittedIn {
+			admittedIn, err = era, t.checkMember(c.peer, c.eras)
 		}
 		if err != nil {
 			c.close()

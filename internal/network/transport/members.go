@@ -10,9 +10,9 @@ import (
 	"shoal/internal/values/version"
 )
 
-// Standing says of which history a node is. A recovery of the meta range gives up one history, whose nodes may
+// Eras say of which history a node is. A recovery of the meta range gives up one history, whose nodes may
 // return with ids that the cluster has never heard of, or has since given to others. It starts a higher era.
-type Standing struct {
+type Eras struct {
 	// Folder is the random name of the node's data folder.
 	Folder string
 	// Joined is the era in which the node joined, and Era the newest that it knows of.
@@ -25,12 +25,12 @@ type Standing struct {
 
 // Members is what a node knows of who belongs to its cluster. Its methods must be quick.
 type Members interface {
-	// Standing returns the node's own.
-	Standing() Standing
+	// Eras returns the node's own.
+	Eras() Eras
 	// Removed reports whether a node has left the cluster for good.
 	Removed(topology.NodeID) bool
 	// Disowned reports whether a node joined in a history that has been given up.
-	Disowned(topology.NodeID, Standing) bool
+	Disowned(topology.NodeID, Eras) bool
 	// FolderOf returns the folder that has an id, or "" if none is known to.
 	FolderOf(topology.NodeID) string
 }
@@ -38,15 +38,15 @@ type Members interface {
 // errIDTaken is no proof that a node is not a member: of two histories that gave out its id, this node may know only the lost one.
 var errIDTaken = errors.New("another data folder has its id")
 
-func (t *Transport) standing() Standing {
+func (t *Transport) eras() Eras {
 	if t.config.Members == nil {
-		return Standing{}
+		return Eras{}
 	}
-	return t.config.Members.Standing()
+	return t.config.Members.Eras()
 }
 
 // checkMember fails for a node that is known to be no member. One that has no id yet passes.
-func (t *Transport) checkMember(node topology.NodeID, said Standing) error {
+func (t *Transport) checkMember(node topology.NodeID, said Eras) error {
 	switch members := t.config.Members; {
 	case members == nil || node == 0:
 	case members.Removed(node):
@@ -63,15 +63,15 @@ func (t *Transport) checkMember(node topology.NodeID, said Standing) error {
 const mismatchWarningPause = 10 * time.Second
 
 // checkProgram fails, and warns, if a node's release cannot work with this one. A joining node knows no version of the cluster.
-func (t *Transport) checkProgram(node topology.NodeID, program version.Program, said Standing) error {
-	err := version.Own().CheckPeer(program, max(said.ClusterVersion, t.standing().ClusterVersion))
+func (t *Transport) checkProgram(node topology.NodeID, program version.Program, said Eras) error {
+	err := version.Own().CheckPeer(program, max(said.ClusterVersion, t.eras().ClusterVersion))
 	if now, last := time.Now().UnixNano(), t.warnedOfMismatch.Load(); err != nil && now-last > int64(mismatchWarningPause) && t.warnedOfMismatch.CompareAndSwap(last, now) {
 		t.config.Logger.Warn("a peer runs the wrong release", "peer", node, "error", err)
 	}
 	return err
 }
 
-// askStanding greets a node that knows of a newer recovery, since only a dialler is told that it is no member.
-func (t *Transport) askStanding(address string) {
+// askEras greets a node that knows of a newer recovery, since only a dialler is told that it is no member.
+func (t *Transport) askEras(address string) {
 	t.spawn(func() { _, _ = t.Introduce(t.lifetime, address) }) // Its next dial brings another try.
 }

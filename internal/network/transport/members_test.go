@@ -16,11 +16,11 @@ type history struct {
 	removed chan struct{}
 }
 
-func (h *history) Standing() Standing { return Standing{Folder: h.folder, Era: h.era.Load()} }
+func (h *history) Eras() Eras { return Eras{Folder: h.folder, Era: h.era.Load()} }
 
 func (h *history) Removed(id topology.NodeID) bool { return h.hostile && id != 0 }
 
-func (h *history) Disowned(_ topology.NodeID, said Standing) bool { return said.Joined < h.era.Load() }
+func (h *history) Disowned(_ topology.NodeID, said Eras) bool { return said.Joined < h.era.Load() }
 
 func (h *history) FolderOf(topology.NodeID) string { return "" }
 

@@ -13,9 +13,9 @@ type members struct {
 	joined uint64
 }
 
-func (m members) Standing() transport.Standing {
+func (m members) Eras() transport.Eras {
 	view := m.node.meta.View()
-	return transport.Standing{Folder: m.folder, Joined: m.joined, Era: max(m.joined, view.Era), ClusterVersion: view.Catalog.ClusterVersion, Revision: view.Revision}
+	return transport.Eras{Folder: m.folder, Joined: m.joined, Era: max(m.joined, view.Era), ClusterVersion: view.Catalog.ClusterVersion, Revision: view.Revision}
 }
 
 func (m members) Removed(id topology.NodeID) bool {
@@ -28,6 +28,6 @@ func (m members) FolderOf(id topology.NodeID) string {
 	return peer.Folder
 }
 
-func (m members) Disowned(id topology.NodeID, said transport.Standing) bool {
+func (m members) Disowned(id topology.NodeID, said transport.Eras) bool {
 	return m.node.meta.View().Disowns(id, said.Folder, said.Joined)
 }
