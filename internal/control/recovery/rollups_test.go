@@ -191,7 +191,7 @@ func TestAPlanNamesTheBucketsThatASurvivorCannotFreezeAgain(t *testing.T) {
 func (c scene) hasFreed(slot int) bool {
 	known := c.Node(slot).Meta().Catalog()
 	readings := known.Tables["readings"].ID
-	return c.Node(slot).Freed(readings) >= max(known.Retention(readings).Freed, catalog.NoCutoff+1)
+	return c.Node(slot).Expirer().Freed(readings) >= max(known.Retention(readings).Freed, catalog.NoCutoff+1)
 }
 
 func (c scene) awaitFreeing(slot int) {
@@ -243,8 +243,8 @@ func (c scene) awaitWhole(slot int) {
 	c.t.Helper()
 	c.Eventually(func(context.Context) error {
 		for id, state := range c.Node(0).Meta().Catalog().Freezes {
-			if c.Node(slot).Whole().Of(id) != state.Before {
-				return fmt.Errorf("node %d has %v", slot+1, c.Node(slot).Whole())
+			if c.Node(slot).Expirer().Whole().Of(id) != state.Before {
+				return fmt.Errorf("node %d has %v", slot+1, c.Node(slot).Expirer().Whole())
 			}
 		}
 		return nil

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"shoal/internal/control/segments"
@@ -36,7 +37,9 @@ const ReturnTimeout = returnTimeout
 
 // EndLapsedIn is a sweep of leases by a node that has just woken with an old catalog, and takes itself to lead the meta range.
 func (n *Node) EndLapsedIn(ctx context.Context, old *catalog.Catalog) error {
-	var watch leaseWatch
-	watch.note(old, time.Now().Add(-time.Hour))
-	return n.endLapsed(ctx, &watch, old)
+	reaper := n.newReaper()
+	reaper.IsElected = func() bool { return false }
+	noted := reaper.EndLapsed(ctx, old, time.Now().Add(-time.Hour))
+	reaper.IsElected = n.leadsMeta
+	return errors.Join(noted, reaper.EndLapsed(ctx, old, time.Now()))
 }

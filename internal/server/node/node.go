@@ -23,6 +23,7 @@ import (
 	"shoal/internal/control/balance"
 	"shoal/internal/control/gossip"
 	"shoal/internal/control/meta"
+	"shoal/internal/control/retention"
 	"shoal/internal/control/segments"
 	"shoal/internal/network/pki"
 	"shoal/internal/network/transport"
@@ -65,7 +66,6 @@ type Node struct {
 	keys     *pki.Keys
 	folder   *folder
 	identity identity
-	whole    wholeParts
 
 	token *machineToken
 	lives *life.Lives
@@ -91,6 +91,7 @@ type Node struct {
 	router       *router.Router
 	monitor      *monitor.Monitor
 	balancer     *balance.Balancer
+	expirer      *retention.Expirer
 	migration    *migrate.Migration
 	audit        audit.Log
 	engine       *sql.Engine
@@ -151,6 +152,9 @@ func (n *Node) Meta() *meta.Client { return n.meta }
 
 // Admin returns the node's way to show and change where data lives.
 func (n *Node) Admin() *balance.Balancer { return n.balancer }
+
+// Expirer returns what says how far the node has freed readings, and has their roll-ups.
+func (n *Node) Expirer() *retention.Expirer { return n.expirer }
 
 // Failed is closed once the node's disk has failed, the node has been removed, or it
 // has begun to stop. Until it is closed, it still passes on its clients' work.
@@ -228,3 +232,5 @@ func (n *Node) leads(id topology.RangeID) bool {
 	local := n.host.LookupID(id)
 	return local != nil && local.Leader() == n.ID()
 }
+
+func (n *Node) leadsMeta() bool { return n.leads(topology.MetaRange) }

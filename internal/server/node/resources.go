@@ -10,6 +10,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
 	"shoal/internal/storage"
+	"shoal/internal/system/durable/reserve"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/keys"
@@ -23,7 +24,6 @@ const (
 	// The log needs logReserveBytes to go on and be cut. In a large cluster, which may share one disk,
 	// nodes with little data divide sharedReserveBytes instead.
 	logReserveBytes, sharedReserveBytes = 64 << 20, 2 << 30
-	maxReserveBytes                     = 1 << 30
 )
 
 // tendReserve keeps back room for the log and the clock, and for a checkpoint or a compaction.
@@ -34,7 +34,7 @@ func (n *Node) tendReserve(ctx context.Context) {
 		if n.store.Cramped() {
 			owed = math.MaxInt64
 		}
-		n.config.reserve.Tend(min(min(max(sharedReserveBytes/nodes, 4*data), logReserveBytes)+data/16, maxReserveBytes), owed)
+		n.config.reserve.Tend(min(min(max(sharedReserveBytes/nodes, 4*data), logReserveBytes)+data/16, reserve.MostBytes), owed)
 	}
 }
 
@@ -96,3 +96,9 @@ const (
 	// They may take memory past the point at which new sensors are refused, but leave some for work.
 	replicaMemoryPercent = 70
 )
+
+// freeDisk implements retention.Config.Disk.
+func (n *Node) freeDisk() (free int64, pressed bool, _ error) {
+	usage, err := n.folder.fs.GetDiskUsage(n.folder.dir)
+	return int64(usage.AvailBytes), int64(usage.AvailBytes) < diskMargin(usage) || n.config.reserve.Full(), err
+}

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
-	"time"
 
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
@@ -77,13 +76,11 @@ func (n *Node) start(ctx context.Context) error {
 			snapshot, err := n.router.Snapshot(ctx)
 			return snapshot.Stamp, err
 		},
-		Kept: func() time.Duration { kept, _ := n.keptSnapshots(); return kept },
+		Kept: n.keptSnapshots,
 	})
 	n.startEngine()
-	if err := n.whole.load(n.folder); err != nil {
-		n.log.Warn("cannot read how far this node has the frozen buckets of roll-ups, and will find that out again", "error", err)
-	}
-	recovery.Serve(n.transport, n.host, n.meta, n.engine, n.segments, n)
+	n.expirer = n.newExpirer()
+	recovery.Serve(n.transport, n.host, n.meta, n.engine, n.segments, n.expirer)
 	recovery.ServeVouching(n.transport, n.host, n.meta, n.lives)
 	n.migration = migrate.New(migrate.Config{Transport: n.transport, Meta: n.meta, Host: n.host, Rows: n.engine, Wait: n.describeWait, Log: n.log, Skip: n.config.Unmigrated})
 	recovery.ServeSweeps(n.transport, n.router, n.copies)

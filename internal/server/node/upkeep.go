@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/gossip"
+	"shoal/internal/control/leases"
 	"shoal/internal/control/meta"
 	"shoal/internal/replication/replica"
 	"shoal/internal/system/cpu"
@@ -33,7 +34,7 @@ func (n *Node) startUpkeep(isNew bool, hubs *hubChooser) {
 		return hubs.addTo(n.load(farthest))
 	}
 	// A node that has failed goes quiet, so that the others take over its work.
-	n.background(n.healthy, n.balancer.Run, n.segments.Run, n.sweep, n.purge, n.warmRows, n.sweepRemnants, n.newFreezing().run, n.mendRollups, n.publishHolds, n.watchCertificate, n.awaitRebuilt, func(ctx context.Context) { n.gossip.Run(ctx, load) })
+	n.background(n.healthy, n.balancer.Run, n.segments.Run, n.registerJobs().Run, n.warmRows, n.watchCertificate, n.awaitRebuilt, func(ctx context.Context) { n.gossip.Run(ctx, load) })
 	n.background(n.healthy, func(ctx context.Context) {
 		if err := n.introduce(ctx, isNew); err != nil {
 			n.fail(err)
@@ -66,7 +67,7 @@ func (n *Node) followView(ctx context.Context) {
 	for {
 		view, changed := n.meta.Watch()
 		wanted := replica.DefaultSettings()
-		_, wanted.Held = n.keptSnapshots()
+		_, wanted.Held = leases.Kept(n.meta, n.config.memory)
 		wanted.Lead = view.Catalog.Settings.Lead
 		if wanted != settings {
 			settings = wanted

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"shoal/internal/control/upkeep"
 	"shoal/internal/storage"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/system/wait"
@@ -13,7 +14,7 @@ import (
 // warmRows keeps the replicas' rows ready for joins until ctx ends, with at most a part in warmShare of a core.
 func (n *Node) warmRows(ctx context.Context) {
 	const warmShare = 20
-	for rest := time.Duration(0); wait.Tick(ctx, sweepInterval) && wait.Sleep(ctx, rest); {
+	for rest := time.Duration(0); wait.Tick(ctx, upkeep.Period) && wait.Sleep(ctx, rest); {
 		task, tables := n.config.scheduler.Background(ctx), n.meta.Catalog()
 		for _, local := range n.host.Overlapping(keyspace.Everything, nil) {
 			if data, ok := local.Data.(*storage.Range); ok {
@@ -25,6 +26,6 @@ func (n *Node) warmRows(ctx context.Context) {
 			}
 		}
 		task.Pause()
-		rest = max(warmShare*task.Worked()-sweepInterval, 0)
+		rest = max(warmShare*task.Worked()-upkeep.Period, 0)
 	}
 }

@@ -20,6 +20,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// MostBytes is the most that a node keeps back.
+const MostBytes = 1 << 30
+
 const (
 	// The space is in pieces, so that whatever else fills the disk gets little of it. They double
 	// from firstPieceBytes to largestPieceBytes.

@@ -1,4 +1,4 @@
-package node
+package retention
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/gossip"
@@ -18,22 +19,25 @@ import (
 
 // This file keeps the readings that a recovered range would need to mend its roll-ups.
 
+// MendPatience is for how long a mending may keep failing before the readings are freed without it.
+const MendPatience = time.Hour
+
 var errMendingAhead = errors.New("readings that have a roll-up stay while a range lacks replicas, or is being recovered")
 
 // expireUnneeded is Store.Expire, unless any range may have to freeze the table's readings again. What one node frees, its
 // ranges' other replicas give up too, and with them all the replicas on their nodes.
-func (n *Node) expireUnneeded(ctx context.Context, table catalog.TableID, cutoff int64) error {
-	if n.meta.Catalog().FrozenTables(table) != nil {
-		if err := n.checkNoMendingAhead(ctx); err != nil {
+func (e *Expirer) expireUnneeded(ctx context.Context, table catalog.TableID, cutoff int64) error {
+	if e.Meta.Catalog().FrozenTables(table) != nil {
+		if err := e.checkNoMendingAhead(ctx); err != nil {
 			return err
 		}
 	}
-	return n.store.Expire(ctx, table, cutoff)
+	return e.Store.Expire(ctx, table, cutoff)
 }
 
 // checkNoMendingAhead reads the catalog last, as a mending is announced there before its range has a majority again.
-func (n *Node) checkNoMendingAhead(ctx context.Context) error {
-	listed, err := n.meta.Ranges(ctx, keys.Prefix(), math.MaxInt32)
+func (e *Expirer) checkNoMendingAhead(ctx context.Context) error {
+	listed, err := e.Meta.Ranges(ctx, keys.Prefix(), math.MaxInt32)
 	if err != nil {
 		return err
 	}
@@ -41,14 +45,14 @@ func (n *Node) checkNoMendingAhead(ctx context.Context) error {
 	for _, r := range listed {
 		newest.Learn(r, 0)
 	}
-	up, awaited := awaitedNodes(n.gossip.Members())
+	up, awaited := awaitedNodes(e.Members())
 	for entry := range newest.Overlapping(keys.Prefix()) {
 		if !entry.Range.HasMajority(func(node topology.NodeID) bool { return up[node] }) ||
 			slices.ContainsFunc(entry.Range.Replicas, func(r topology.Replica) bool { return awaited[r.Node] }) {
 			return errMendingAhead
 		}
 	}
-	snapshot, err := n.router.Snapshot(ctx)
+	snapshot, err := e.Router.Snapshot(ctx)
 	if err == nil && len(snapshot.Catalog.Mendings) > 0 {
 		return errMendingAhead
 	}
@@ -61,7 +65,7 @@ func awaitedNodes(members []gossip.Member) (up, awaited map[topology.NodeID]bool
 	pressed := false
 	for _, m := range members {
 		if m.State != backend.NodeRemoved {
-			up[m.ID], awaited[m.ID], pressed = !m.Silent, m.Silent && m.DownFor < mendPatience, pressed || m.DiskFull && !m.Silent
+			up[m.ID], awaited[m.ID], pressed = !m.Silent, m.Silent && m.DownFor < MendPatience, pressed || m.DiskFull && !m.Silent
 		}
 	}
 	// Where all ranges have the same nodes, one that returns finds all with their majorities, or none.
@@ -80,19 +84,20 @@ type frozenHere struct {
 	stamp   topology.Stamp
 }
 
-// followFreezing moves f on.
-func (n *Node) followFreezing(ctx context.Context, f *frozenHere, current *catalog.Catalog, ranges []replica.RangeStatus) error {
+// followFreezing moves e.frozen and e.whole on.
+func (e *Expirer) followFreezing(ctx context.Context, current *catalog.Catalog, ranges []replica.RangeStatus) error {
+	f := &e.frozen
 	err := f.follow(current, ranges, func() (topology.Stamp, error) {
-		snapshot, err := n.router.Snapshot(ctx)
+		snapshot, err := e.Router.Snapshot(ctx)
 		return snapshot.Stamp, err
 	})
 	for _, r := range ranges {
 		// A range that nobody reads closes only on demand.
 		if f.awaited != nil && f.lags(r) {
-			n.host.AwaitClosed(r.Range.ID, f.stamp, func() {})
+			e.Host.AwaitClosed(r.Range.ID, f.stamp, func() {})
 		}
 	}
-	return errors.Join(err, n.whole.follow(current, f.reached))
+	return errors.Join(err, e.whole.follow(current, f.reached))
 }
 
 func (f *frozenHere) lags(r replica.RangeStatus) bool {

@@ -1,4 +1,4 @@
-package node
+package retention
 
 import (
 	"encoding/json"
@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"maps"
 	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/system/durable"
 	"shoal/internal/values/catalog"
@@ -17,14 +19,15 @@ const frozenVersion = 1
 // ends, and an absent one leaves no trace, so nothing else tells a recovery what its survivor has missed.
 type wholeParts struct {
 	times atomic.Pointer[catalog.FrozenTimes]
-	// The rest belongs to the sweep.
+	// The rest belongs to the job.
 	file  durable.File
 	saved catalog.FrozenTimes
 }
 
-// load must come first. If it fails, nothing is known.
-func (w *wholeParts) load(f *folder) error {
-	w.file = durable.File{FS: f.fs, Path: f.path(frozenName), Version: frozenVersion}
+// LoadWhole reads the file in which the node keeps what Whole returns. If it fails, nothing is known.
+func (e *Expirer) LoadWhole(disk vfs.FS, path string) error {
+	w := &e.whole
+	w.file = durable.File{FS: disk, Path: path, Version: frozenVersion}
 	encoded, err := w.file.Read()
 	if err == nil {
 		err = json.Unmarshal(encoded, &w.saved)
@@ -62,4 +65,4 @@ func (w *wholeParts) follow(current, reached *catalog.Catalog) error {
 }
 
 // Whole implements recovery.Rollups.
-func (n *Node) Whole() catalog.FrozenTimes { return *n.whole.times.Load() }
+func (e *Expirer) Whole() catalog.FrozenTimes { return *e.whole.times.Load() }

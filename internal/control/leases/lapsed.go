@@ -1,4 +1,4 @@
-package node
+package leases
 
 import (
 	"context"
@@ -6,10 +6,32 @@ import (
 	"maps"
 	"time"
 
-	"shoal/internal/sql/commit"
+	"shoal/internal/contract/backend"
+	"shoal/internal/control/meta"
+	"shoal/internal/control/upkeep"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
+
+// Reaper has the meta range's leader end the holds of the dead, and the transactions that died
+// with locks, or before they stored their definitions.
+type Reaper struct {
+	Meta     *meta.Client
+	Snapshot func(context.Context) (backend.Snapshot, error)
+	// IsElected reports whether the node leads the meta range.
+	IsElected func() bool
+	// Settle ends a pending transaction, whose lease has the length PendingLease.
+	Settle       func(ctx context.Context, key uint64) error
+	PendingLease time.Duration
+
+	watch leaseWatch
+}
+
+// Job runs on every node, so that a new leader has been timing the leases already.
+func (r *Reaper) Job() upkeep.Job {
+	round := func(ctx context.Context) error { return r.EndLapsed(ctx, r.Meta.Catalog(), time.Now()) }
+	return upkeep.Job{Round: round, Every: upkeep.Period, Failure: "ending lapsed leases is put off"}
+}
 
 // leaseWatch times the catalog's leases from when this node first saw each renewal. Their own ends are
 // wall times, which a step back of the clocks puts off by as much.
@@ -43,7 +65,7 @@ func noteRenewals[Holder comparable, Lease any](seen renewals[Holder], leases ma
 func (seen renewals[Holder]) outlasted(length time.Duration, now time.Time) map[Holder]int64 {
 	ends := map[Holder]int64{}
 	for key, since := range seen {
-		if now.Sub(since) >= length-sweepInterval/10 {
+		if now.Sub(since) >= length-upkeep.Period/10 {
 			ends[key.holder] = key.until
 		}
 	}
@@ -74,37 +96,36 @@ func withoutHolds[Holder comparable](holds map[Holder]catalog.Hold, ends map[Hol
 	return holds
 }
 
-// endLapsed has the meta range's leader end the holds of the dead, and the transactions that died
-// with locks, or before they stored their definitions.
-func (n *Node) endLapsed(ctx context.Context, w *leaseWatch, current *catalog.Catalog) (err error) {
-	now := time.Now()
-	if w.note(current, now); !n.leads(topology.MetaRange) {
+// EndLapsed is one round, by a catalog that may be out of date.
+func (r *Reaper) EndLapsed(ctx context.Context, current *catalog.Catalog, now time.Time) (err error) {
+	w := &r.watch
+	if w.note(current, now); !r.IsElected() {
 		return nil
 	}
-	lapsed := w.pending.outlasted(commit.PendingLease, now)
-	for _, key := range current.Lapsed(n.meta.Now()) {
+	lapsed := w.pending.outlasted(r.PendingLease, now)
+	for _, key := range current.Lapsed(r.Meta.Now()) {
 		lapsed[key] = current.Pending[key].Until
 	}
-	err = n.settleUnrenewed(ctx, lapsed)
+	err = r.settleUnrenewed(ctx, lapsed)
 	if release := w.releaseHolds(now); release != nil {
-		err = errors.Join(err, n.meta.ChangeCatalog(ctx, release))
+		err = errors.Join(err, r.Meta.ChangeCatalog(ctx, release))
 	}
 	return err
 }
 
 // settleUnrenewed ends the transactions whose leases still have the given ends. A node that has been paused
 // has missed their renewals, so it first takes a snapshot, which brings its catalog up to date.
-func (n *Node) settleUnrenewed(ctx context.Context, ends map[uint64]int64) error {
+func (r *Reaper) settleUnrenewed(ctx context.Context, ends map[uint64]int64) error {
 	if len(ends) == 0 {
 		return nil
 	}
-	_, err := n.router.Snapshot(ctx)
+	_, err := r.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
 	for key, until := range ends {
-		if pending := n.meta.Catalog().Pending[key]; pending != nil && pending.Until == until {
-			err = errors.Join(err, n.engine.Settle(ctx, key))
+		if pending := r.Meta.Catalog().Pending[key]; pending != nil && pending.Until == until {
+			err = errors.Join(err, r.Settle(ctx, key))
 		}
 	}
 	return err

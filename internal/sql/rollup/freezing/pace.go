@@ -1,4 +1,4 @@
-package node
+package freezing
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/gossip"
+	"shoal/internal/system/durable/reserve"
 )
 
 // Frozen parts take room at once, and their readings give it back only later. So freezing keeps no further ahead than the disks can bear.
@@ -45,7 +46,7 @@ func lendableBytes(load *backend.NodeLoad) int64 {
 	if bytes, known := load.Room.Lendable(); known {
 		return bytes
 	}
-	bytes := min(load.DiskBytes/lentShare, maxReserveBytes)
+	bytes := min(load.DiskBytes/lentShare, reserve.MostBytes)
 	if !load.DiskFull {
 		bytes += min(load.Room.Bytes, plenty)
 	}

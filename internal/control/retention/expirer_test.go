@@ -1,4 +1,4 @@
-package node
+package retention
 
 import (
 	"context"
@@ -44,7 +44,7 @@ func expiringCatalog(freed int64) *catalog.Catalog {
 
 func TestExpiryWaitsForEarlierSnapshots(t *testing.T) {
 	const kept, held = 30 * time.Second, time.Hour
-	e, start := newExpirer(1), time.Now()
+	e, start := NewExpirer(Config{Node: 1}), time.Now()
 	for _, step := range []struct {
 		after, kept time.Duration
 		freed, want int64
@@ -77,7 +77,7 @@ func TestForgettingIsDoneOnlyOnceItHasSucceeded(t *testing.T) {
 	defer store.Close()
 	data := store.Create(statemachine.Part{ID: 5, Span: keys.Prefix()}, func(error) {})
 	data.Apply(1, command.EncodeReadings(nil, []backend.Reading{{Table: 1, Device: keys.Device("p", "l", "d"), Sensor: "s"}}))
-	e := newExpirer(1)
+	e := NewExpirer(Config{Node: 1})
 	e.reached[1] = 100
 	for i, step := range []struct {
 		leader  topology.NodeID
@@ -125,7 +125,7 @@ func TestRejectedReadingsExpireAsFastAsTheDiskHasRoom(t *testing.T) {
 	var status replica.RangeStatus
 	status.Range, status.Leader, status.Data = &topology.Range{ID: 5}, 1, recovered[0].Data
 	tables := &catalog.Catalog{Tables: map[string]*catalog.Table{"rejected": {ID: 1, Kind: catalog.RowTable}}}
-	e, next, sweeps := newExpirer(1), keys.Prefix().Start, 0
+	e, next, sweeps := NewExpirer(Config{Node: 1}), keys.Prefix().Start, 0
 	for e.reached[1] = 100; next != keys.Prefix().End && sweeps <= devices; sweeps++ {
 		e.room = 20 * textBytes
 		err := e.forgetSensors(t.Context(), tables, []replica.RangeStatus{status}, func(_ context.Context, _ *catalog.Table, span keys.Span, _ int64) error {
@@ -227,7 +227,7 @@ func TestANodeWhoseDiskIsNearlyFullFreesWithoutWaitingForItsTurn(t *testing.T) {
 	c, start := &catalog.Catalog{}, time.Now()
 	c.SetRetention(1, catalog.Retention{Period: 30 * 24 * time.Hour, Freed: 100})
 	for _, pressed := range []bool{false, true} {
-		e, freed := newExpirer(1), false
+		e, freed := NewExpirer(Config{Node: 1}), false
 		e.pressed = pressed
 		for _, after := range []time.Duration{0, kept, kept + time.Second} {
 			err := e.expireBlocks(t.Context(), c, start.Add(after), kept, func(context.Context, catalog.TableID, int64) error {
@@ -243,7 +243,7 @@ func TestANodeWhoseDiskIsNearlyFullFreesWithoutWaitingForItsTurn(t *testing.T) {
 
 func TestANodeThatKeepsALostHistoryFreesNothing(t *testing.T) {
 	for holder, frees := range map[topology.NodeID]bool{1: false, 2: true} {
-		e, start, freed := newExpirer(1), time.Now(), false
+		e, start, freed := NewExpirer(Config{Node: 1}), time.Now(), false
 		e.noteDiverged([]replica.RangeStatus{{}, {Diverged: []topology.NodeID{holder}}})
 		for _, after := range []time.Duration{0, time.Hour} {
 			err := e.expireBlocks(t.Context(), expiringCatalog(100), start.Add(after), time.Minute, func(context.Context, catalog.TableID, int64) error {

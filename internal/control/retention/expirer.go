@@ -1,4 +1,11 @@
-package node
+// Package retention frees what has expired.
+//
+// The meta range's leader commits each table's freed cutoff (cutoffs.go). Every node then deletes its own readings
+// below it, and a range's leader the sensors that have no others (expirer.go). A reading that has a roll-up stays
+// until the node's replicas have its frozen bucket, and while a recovery may need it (rollups.go, whole.go).
+//
+// An Expirer's state belongs to its job. Any goroutine may call Freed and Whole.
+package retention
 
 import (
 	"context"
@@ -8,23 +15,44 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/control/gossip"
+	"shoal/internal/control/meta"
+	"shoal/internal/control/upkeep"
 	"shoal/internal/replication/replica"
+	"shoal/internal/router"
 	"shoal/internal/storage"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
-// expirer deletes what has expired. It acts only on freed cutoffs, which are committed and never
+// Config is what an Expirer works with.
+type Config struct {
+	Node    topology.NodeID
+	Host    *replica.Host
+	Store   *storage.Store
+	Router  *router.Router
+	Meta    *meta.Client
+	Members func() []gossip.Member
+	// IsElected reports whether the node leads the meta range.
+	IsElected func() bool
+	// Kept returns for how long the node keeps snapshots readable.
+	Kept func() time.Duration
+	// Disk returns the free bytes of the node's disk, and whether it is full or nearly so.
+	Disk func() (free int64, pressed bool, _ error)
+}
+
+// Expirer deletes what has expired. It acts only on freed cutoffs, which are committed and never
 // fall, so an old copy of the catalog or a wrong clock cannot make it delete too much.
-type expirer struct {
-	node topology.NodeID
+type Expirer struct {
+	Config
 	// waiting holds the cutoff that each table is to reach next, and reached the last that it did.
 	waiting map[catalog.TableID]dueCutoff
 	reached map[catalog.TableID]int64
 	// forgotten holds how far the led ranges have carried out their cutoffs.
 	forgotten map[rangeTable]forgetting
 	frozen    frozenHere
+	whole     wholeParts
 	// room is how many more bytes of rejected readings may be deleted in this sweep.
 	room int64
 	// pressed says that the disk is full or nearly so. It then waits for no turn.
@@ -59,84 +87,41 @@ type rangeTable struct {
 	table catalog.TableID
 }
 
-func newExpirer(node topology.NodeID) *expirer {
-	return &expirer{node: node, waiting: map[catalog.TableID]dueCutoff{}, reached: map[catalog.TableID]int64{}}
+// NewExpirer returns one that needs LoadWhole before its job runs.
+func NewExpirer(config Config) *Expirer {
+	return &Expirer{Config: config, waiting: map[catalog.TableID]dueCutoff{}, reached: map[catalog.TableID]int64{}}
 }
 
-func (n *Node) expire(ctx context.Context, e *expirer, ranges []replica.RangeStatus) error {
-	err := n.advanceFreed(ctx)
-	current := n.meta.Catalog()
+// Job runs on every node that has a replica.
+func (e *Expirer) Job() upkeep.Job {
+	return upkeep.Job{Round: upkeep.OverReplicas(e.Host, e.expire), Every: upkeep.Period, Failure: "freeing expired readings is put off"}
+}
+
+// Freed implements recovery.Rollups.
+func (e *Expirer) Freed(table catalog.TableID) int64 { return e.Store.Expired(table) }
+
+func (e *Expirer) expire(ctx context.Context, ranges []replica.RangeStatus) error {
+	err := e.advanceFreed(ctx)
+	current := e.Meta.Catalog()
 	e.noteDiverged(ranges)
-	err = errors.Join(err, n.followFreezing(ctx, &e.frozen, current, ranges))
-	kept, _ := n.keptSnapshots()
+	err = errors.Join(err, e.followFreezing(ctx, current, ranges))
+	kept := e.Kept()
 	e.room = math.MaxInt64
 	if len(current.Retentions) > 0 {
-		if usage, err := n.folder.fs.GetDiskUsage(n.folder.dir); err == nil {
-			e.room = max(int64(usage.AvailBytes)-n.store.OwedBytes(), 0) / forgetShare
-			e.pressed = int64(usage.AvailBytes) < diskMargin(usage) || n.config.reserve.Full()
+		if free, pressed, err := e.Disk(); err == nil {
+			e.room, e.pressed = max(free-e.Store.OwedBytes(), 0)/forgetShare, pressed
 		}
 	}
-	return errors.Join(err, e.expireBlocks(ctx, current, time.Now(), kept, n.expireUnneeded), e.forgetSensors(ctx, current, ranges, n.router.ForgetExpired))
+	return errors.Join(err, e.expireBlocks(ctx, current, time.Now(), kept, e.expireUnneeded), e.forgetSensors(ctx, current, ranges, e.Router.ForgetExpired))
 }
 
-// advanceFreed has the meta range's leader commit the freed cutoffs that are due.
-func (n *Node) advanceFreed(ctx context.Context) error {
-	if current := n.meta.Catalog(); len(current.Retentions) == 0 || !n.leads(topology.MetaRange) {
-		return nil
-	}
-	snapshot, err := n.router.Snapshot(ctx)
-	if err != nil || len(dueRetentions(snapshot.Catalog, snapshot.Now, snapshot.SafeNow)) == 0 {
-		return err
-	}
-	return n.meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-		for id, next := range dueRetentions(c, snapshot.Now, snapshot.SafeNow) {
-			if next.Inherited {
-				c.Adopt(c.TableByID(id), snapshot.SafeNow)
-			} else {
-				c.SetRetention(id, next)
-			}
-		}
-		return nil
-	})
-}
-
-// leastLeap is the shortest gap in the sweeps that pauses freeing. After a restart, nothing tells a jump of the clocks from an outage.
-const leastLeap = 10 * time.Minute
-
-// dueRetentions returns those that are inherited, and the next state of those whose freed cutoff
-// can take a step or must pause. It frees by the safe time.
-func dueRetentions(c *catalog.Catalog, now, safe int64) map[catalog.TableID]catalog.Retention {
-	due := map[catalog.TableID]catalog.Retention{}
-	for id, r := range c.Retentions {
-		switch freeable, leap := r.Freeable(safe), r.Unswept(safe)-storage.ExpiryStep(r.KeptPeriod(safe)); {
-		case r.Inherited:
-			due[id] = r
-		case leap > leastLeap:
-			due[id] = r.PausedAfter(leap, safe)
-		case r.UndoUntil > now+(catalog.UndoPeriod+leastLeap).Microseconds():
-			// The clocks have been put back.
-			r.UndoUntil, r.PausedAt = now+catalog.UndoPeriod.Microseconds(), 0
-			due[id] = r
-		case freeable > r.Freed && storage.ExpiryPoint(freeable, r.Period) > r.Freed:
-			r.Freed, r.PausedAt = storage.ExpiryPoint(freeable, r.Period), 0
-			due[id] = r
-		}
-	}
-	return due
-}
-
-// isFreedByCommand reports whether a freed cutoff is none that dueRetentions would have set.
-func isFreedByCommand(r catalog.Retention) bool {
-	return r.UndoUntil == 0 && storage.ExpiryPoint(r.Freed, r.Period) != r.Freed
-}
-
-func (e *expirer) noteDiverged(ranges []replica.RangeStatus) {
-	e.diverged = slices.ContainsFunc(ranges, func(r replica.RangeStatus) bool { return slices.Contains(r.Diverged, e.node) })
+func (e *Expirer) noteDiverged(ranges []replica.RangeStatus) {
+	e.diverged = slices.ContainsFunc(ranges, func(r replica.RangeStatus) bool { return slices.Contains(r.Diverged, e.Node) })
 }
 
 // expireBlocks frees the disk up to each freed cutoff, once the snapshots that may lie below it
 // have ended. A snapshot lasts for kept.
-func (e *expirer) expireBlocks(ctx context.Context, current *catalog.Catalog, now time.Time, kept time.Duration, expire expireFunc) (err error) {
+func (e *Expirer) expireBlocks(ctx context.Context, current *catalog.Catalog, now time.Time, kept time.Duration, expire expireFunc) (err error) {
 	if e.diverged {
 		clear(e.waiting)
 		return nil
@@ -149,7 +134,7 @@ func (e *expirer) expireBlocks(ctx context.Context, current *catalog.Catalog, no
 		reached, hasReached := e.reached[id]
 		newest := dueCutoff{e.frozen.deletable(current, id), now}
 		if !e.pressed {
-			newest.due = now.Add(stagger(r.Period, e.node))
+			newest.due = now.Add(stagger(r.Period, e.Node))
 		}
 		switch {
 		case !isWaiting && newest.cutoff != catalog.NoCutoff && (!hasReached || newest.cutoff > reached),
@@ -181,12 +166,12 @@ func stagger(retention time.Duration, node topology.NodeID) time.Duration {
 // forgetSensors has the led ranges free the sensors whose readings have all expired, and their
 // expired rejected readings. A range that fails, or that this node comes to lead, has its turn at
 // the next call.
-func (e *expirer) forgetSensors(ctx context.Context, current *catalog.Catalog, ranges []replica.RangeStatus, forget forgetFunc) (err error) {
+func (e *Expirer) forgetSensors(ctx context.Context, current *catalog.Catalog, ranges []replica.RangeStatus, forget forgetFunc) (err error) {
 	before := e.forgotten
 	e.forgotten = map[rangeTable]forgetting{}
 	for _, r := range ranges {
 		data, ok := r.Data.(*storage.Range)
-		if !ok || r.Leader != e.node {
+		if !ok || r.Leader != e.Node {
 			continue
 		}
 		for _, id := range data.Tables() {
@@ -207,7 +192,7 @@ func (e *expirer) forgetSensors(ctx context.Context, current *catalog.Catalog, r
 }
 
 // forgetSome goes on through a range, until its end or that of the sweep's room.
-func (e *expirer) forgetSome(ctx context.Context, data *storage.Range, table *catalog.Table, state *forgetting, forget forgetFunc) (err error) {
+func (e *Expirer) forgetSome(ctx context.Context, data *storage.Range, table *catalog.Table, state *forgetting, forget forgetFunc) (err error) {
 	if state.below == keys.Max {
 		return nil
 	}

@@ -1,9 +1,10 @@
-package node
+package leases
 
 import (
 	"testing"
 	"time"
 
+	"shoal/internal/control/upkeep"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
@@ -15,7 +16,7 @@ func TestOnlyHoldsThatAreRenewedOutlastTheirLeasesAfterAStepBack(t *testing.T) {
 	c := &catalog.Catalog{Holds: map[topology.NodeID]catalog.Hold{1: ahead}, Backups: map[string]catalog.Hold{"dead": ahead}}
 	var watch leaseWatch
 	began := time.Now()
-	for passed := time.Duration(0); passed < 2*catalog.BackupLease; passed += sweepInterval {
+	for passed := time.Duration(0); passed < 2*catalog.BackupLease; passed += upkeep.Period {
 		live := catalog.Hold{Stamp: 2, Until: day + passed.Truncate(time.Minute).Microseconds()}
 		c.Holds[2], c.Backups["live"] = live, live
 		watch.note(c, began.Add(passed))

@@ -1,20 +1,28 @@
-package node
+package sweep
 
 import (
 	"context"
 	"errors"
 	"time"
 
+	"shoal/internal/control/upkeep"
 	"shoal/internal/replication/replica"
+	"shoal/internal/router"
 	"shoal/internal/storage"
-	"shoal/internal/system/wait"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/topology"
 )
 
-// purger frees the rows and the memory that deleted readings take, once no snapshot that is still promised
+// Deleted frees the rows and the memory that deleted readings take, once no snapshot that is still promised
 // shows them. It also sees to staged writes that were abandoned.
-type purger struct {
-	node *Node
+type Deleted struct {
+	Node   topology.NodeID
+	Host   *replica.Host
+	Router *router.Router
+	CPU    *cpu.Scheduler
+	// Kept returns for how long the node keeps snapshots readable.
+	Kept func() time.Duration
+
 	// stamp was the clock's at a time, or is 0.
 	stamp topology.Stamp
 	at    time.Time
@@ -26,49 +34,40 @@ type purger struct {
 // Such a search may read all of a sensor's history. So searches take a part in redactShare of the time, unless that puts one off for over longestRedactRest.
 const redactShare, longestRedactRest = 20, 10 * time.Minute
 
-// purge runs until ctx ends. It may wait long for history, which the sweep must not.
-func (n *Node) purge(ctx context.Context) {
-	p := purger{node: n}
-	for wait.Tick(ctx, sweepInterval) {
-		status, err := n.host.Status(ctx)
-		if err == nil {
-			err = p.run(ctx, status.Ranges)
-		}
-		if err != nil && ctx.Err() == nil {
-			n.log.Info("freeing deleted readings is put off", "error", err)
-		}
-	}
+// Job runs on every node, for the ranges that it leads. A round may wait long for history.
+func (d *Deleted) Job() upkeep.Job {
+	return upkeep.Job{Round: upkeep.OverReplicas(d.Host, d.run), Every: upkeep.Period, Failure: "freeing deleted readings is put off"}
 }
 
-func (p *purger) run(ctx context.Context, ranges []replica.RangeStatus) (err error) {
+func (d *Deleted) run(ctx context.Context, ranges []replica.RangeStatus) (err error) {
 	var corrected []replica.RangeStatus
 	for _, r := range ranges {
 		if data, ok := r.Data.(*storage.Range); ok && (data.Corrected() || data.Staged()) {
 			corrected = append(corrected, r)
 		}
 	}
-	if kept, _ := p.node.keptSnapshots(); len(corrected) == 0 || p.stamp != 0 && time.Since(p.at) < kept {
+	if len(corrected) == 0 || d.stamp != 0 && time.Since(d.at) < d.Kept() {
 		return nil
 	}
-	through := p.stamp
-	snapshot, err := p.node.router.Snapshot(ctx)
-	p.stamp, p.at = snapshot.Stamp, time.Now()
-	task := p.node.config.scheduler.Background(ctx)
+	through := d.stamp
+	snapshot, err := d.Router.Snapshot(ctx)
+	d.stamp, d.at = snapshot.Stamp, time.Now()
+	task := d.CPU.Background(ctx)
 	defer task.Pause()
 	note := func(failed error) {
 		if !errors.Is(failed, storage.ErrRetired) {
 			err = errors.Join(err, failed)
 		}
 	}
-	redacts := through != 0 && time.Since(p.redactedAt) >= min(redactShare*p.redactTime, longestRedactRest)
+	redacts := through != 0 && time.Since(d.redactedAt) >= min(redactShare*d.redactTime, longestRedactRest)
 	if redacts {
-		p.redactedAt, p.redactTime = time.Now(), 0
+		d.redactedAt, d.redactTime = time.Now(), 0
 	}
 	for _, r := range corrected {
-		if r.Leader == p.node.ID() {
+		if r.Leader == d.Node {
 			data, propose := r.Data.(*storage.Range), func(encoded []byte) error {
 				task.Pause()
-				return p.propose(ctx, replica.Proposal{Range: r.Range.ID, Floor: snapshot.Stamp, Command: encoded})
+				return d.propose(ctx, replica.Proposal{Range: r.Range.ID, Floor: snapshot.Stamp, Command: encoded})
 			}
 			if through != 0 {
 				note(data.BarOldDeletions(task, through, propose))
@@ -77,7 +76,7 @@ func (p *purger) run(ctx context.Context, ranges []replica.RangeStatus) (err err
 			if redacts {
 				began := time.Now()
 				note(data.Redact(task, through, propose))
-				p.redactTime += time.Since(began)
+				d.redactTime += time.Since(began)
 			}
 			note(data.ExpireStages(through, propose))
 		}
@@ -86,9 +85,9 @@ func (p *purger) run(ctx context.Context, ranges []replica.RangeStatus) (err err
 }
 
 // propose ignores the command's result. The next run finds whatever it did not free.
-func (p *purger) propose(ctx context.Context, proposal replica.Proposal) error {
-	ctx, cancel := context.WithTimeout(ctx, sweepInterval)
+func (d *Deleted) propose(ctx context.Context, proposal replica.Proposal) error {
+	ctx, cancel := context.WithTimeout(ctx, upkeep.Period)
 	defer cancel()
-	_, _, err := p.node.host.Write(ctx, proposal)
+	_, _, err := d.Host.Write(ctx, proposal)
 	return err
 }

@@ -1,4 +1,4 @@
-package node
+package retention
 
 import (
 	"testing"
@@ -40,7 +40,7 @@ func TestFreeingWaitsAWhileForOneOfOverThreeNodes(t *testing.T) {
 	if _, awaited := awaitedNodes(members[:3]); awaited[3] {
 		t.Errorf("three nodes wait for %v", awaited)
 	}
-	members[0].DiskFull, members[2].DownFor = true, 2*mendPatience
+	members[0].DiskFull, members[2].DownFor = true, 2*MendPatience
 	if _, awaited := awaitedNodes(members); awaited[3] {
 		t.Errorf("at last it still waits for %v", awaited)
 	}
