@@ -129,7 +129,7 @@ func (x *execution) runNested(text string, inKeyOrder bool, take func(row []type
 		return withoutPosition(err)
 	}
 	_, err := inner.run(p, nil)
-	x.audited = append(x.audited, inner.audited...)
+	x.audited.TakeOver(&inner.audited)
 	return withoutPosition(err)
 }
 

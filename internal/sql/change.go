@@ -239,7 +239,7 @@ func (c *change) proposeAndWrite(x *execution) ([]*rowChange, error) {
 		return nil, err
 	}
 	if c.Kind == bind.Delete {
-		if err := x.auditDeletion(len(batch.changes)); err != nil {
+		if err := x.audited.AnnounceDeletion(x.ctx, x.session.actor(), len(batch.changes), x.asSent()); err != nil {
 			return nil, err
 		}
 	}
@@ -370,7 +370,7 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 	x.session.recent = sharedSnapshot{}
 	known := commit.StoredRows{}
 	// A row must not become visible before the counter that numbered it.
-	if request := backend.TimesheetOf(x.ctx); request != nil && x.snapshot.Stamp != 0 && len(x.changedCounters) == 0 {
+	if request := backend.TimesheetOf(x.ctx); request != nil && x.snapshot.Stamp != 0 && !x.draws.HasChanged() {
 		request.Snapshot.Store(new(x.snapshot))
 		defer request.Snapshot.Store(nil)
 	}

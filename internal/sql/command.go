@@ -13,6 +13,7 @@ import (
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
+	"shoal/internal/sql/sequence"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -28,13 +29,13 @@ func (x *execution) define(tree *pg.Node) (tag string, err error) {
 	if err := cmp.Or(x.authorize(s.Role()), x.checkWritable(tag)); err != nil {
 		return "", err
 	}
-	action, text := x.auditOfDefinition(tree)
+	action, text := x.asSent().Definition(tree, define.Tag(tree))
 	return tag, x.applyDefinition(s, func(edit func(*catalog.Catalog) error) error { return x.editCatalog(action, text, edit) })
 }
 
 func (x *execution) applyDefinition(s define.Statement, edit func(func(*catalog.Catalog) error) error) error {
 	// The edit needs no shape and no literals.
-	s.Source, s.Now, s.Evaluate = &parse.Statement{Text: x.source.Text, Path: x.SearchPath(), Restored: x.InRestore()}, x.Clock, x.evaluate
+	s.Source, s.Now, s.Evaluate = &parse.Statement{Text: x.source.Text, Path: x.SearchPath(), Restored: x.session.restore.Joined()}, x.Clock, x.evaluate
 	var notices []string
 	err := edit(func(c *catalog.Catalog) (err error) {
 		notices, err = s.Apply(c)
@@ -173,7 +174,7 @@ func (x *execution) discard(node *pg.DiscardStmt) (tag string, err error) {
 		s.settings = sessionSettings{s.startup, s.startup}
 	}
 	if node.Target == pg.DiscardMode_DISCARD_ALL || node.Target == pg.DiscardMode_DISCARD_SEQUENCES {
-		x.session.taken = takenValues{}
+		x.session.taken = sequence.Taken{}
 	}
 	return strings.ReplaceAll(node.Target.String(), "_", " "), nil
 }

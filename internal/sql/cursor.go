@@ -157,7 +157,7 @@ func (x *execution) declare(name string, columns []Column, held bool, query *pro
 	own.source, own.parameters = &parse.Statement{Text: x.source.Text}, slices.Clone(x.parameters)
 	c.settle = func(fetch *execution) {
 		own.settleSequences(task)
-		fetch.audited, own.audited = own.audited, nil
+		fetch.audited.TakeOver(&own.audited)
 	}
 	env, err := own.queryEnv(query)
 	if task.Pause(); err != nil {

@@ -55,12 +55,12 @@ var errNeedsBarrier = errors.New("the edit needs a barrier")
 func (x *execution) editCatalog(action audit.Action, text string, edit func(*catalog.Catalog) error) error {
 	if x.alone() {
 		before := x.audited
-		if err := x.editAtOnce(x.auditWithChange(action, text), edit); !errors.Is(err, errNeedsBarrier) {
+		if err := x.editAtOnce(x.audited.Attach(x.ctx, x.session.actor(), action, text), edit); !errors.Is(err, errNeedsBarrier) {
 			return err
 		}
 		x.audited = before
 	}
-	if err := x.auditAs(action, text); err != nil {
+	if err := x.audited.AnnounceText(x.ctx, x.session.actor(), action, text); err != nil {
 		return err
 	}
 	return x.editPrivately(edit)

@@ -57,10 +57,9 @@ type execution struct {
 	// awaitFetch is set for a query that is opened, until its first fetch.
 	awaitFetch func(struct{}) bool
 	used
-	// audited has its entries in the audit log.
-	audited []audit.Entry
-	// routine is the action of a change that a program may make with every write, of which the log keeps only some.
-	routine audit.Action
+	// audited is what it has in the audit log, and draws what it has of sequences.
+	audited audit.Statement
+	draws   sequence.Draws
 
 	snapshot backend.Snapshot
 	// catalog includes the transaction's own changes.
@@ -84,18 +83,6 @@ type execution struct {
 	overlays *overlays
 	// saved is set once the statement has committed by itself.
 	saved bool
-
-	// allotments holds the sequences that the statement has used, by name.
-	allotments map[string]*sequence.Allotment
-	// repeated is what the statement before has drawn for it, and repeats counts the later ones that it draws for.
-	repeated repeats
-	repeats  int
-	// lastFetched holds how many values of each the last fetch used. The next takes as many at once.
-	lastFetched map[string]int64
-	// changedCounters has those that the statement has begun to change.
-	changedCounters map[uint64]bool
-	// counterLocked is set once a lock has kept it from one.
-	counterLocked bool
 
 	// unsentColumns are held back until a guessed snapshot is confirmed.
 	unsentColumns []Column
@@ -165,11 +152,8 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 	x.session.held.noteWork()
 	defer x.endHold()
 	ctx, task := x.ctx, x.session.task
-	x.takeRepeats()
+	x.draws.Begin(x.source, &x.session.message.drawn)
 	tag, err := x.planAndRun(p, args)
-	if x.allotments == nil {
-		x.allotments = x.repeated.allotments
-	}
 	if x.saved {
 		x.session.Pause()
 		x.ctx, x.session.task = ctx, task
@@ -177,13 +161,7 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 			err = sqlstate.Partly("the statement was committed", err)
 		}
 	}
-	if sqlstate.Is(err, sqlstate.Unavailable) || sqlstate.Is(err, sqlstate.Overloaded) || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
-		// Giving values back could put off the refusal.
-		x.allotments = nil
-	} else if err == nil {
-		x.leaveRepeats()
-	}
-	x.returnUnused()
+	x.draws.End(x.ctx, x.source, &x.session.message.drawn, err)
 	t.sink = x.sink
 	if x.last && (err == nil || errors.Is(err, ErrAbandoned)) {
 		err = cmp.Or(x.session.Sync(x.ctx), err)
@@ -355,7 +333,7 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	if s.usesTables && x.snapshot.Catalog != nil {
 		// The table that has taken such a one's name lacks the transaction's own writes.
 		t, stored := &x.session.transaction, x.snapshot.Catalog
-		if err := cmp.Or(backend.CheckTables(stored, t.Writes.Tables...), backend.CheckNames(t.named, stored, t.Writes.Tables...), t.checkCounters(stored)); err != nil {
+		if err := cmp.Or(backend.CheckTables(stored, t.Writes.Tables...), backend.CheckNames(t.named, stored, t.Writes.Tables...), t.sequences.Check(stored)); err != nil {
 			return "", err
 		}
 		t.named = stored

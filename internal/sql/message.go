@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/sql/sequence"
 	"shoal/internal/values/types"
 )
 
@@ -25,7 +26,7 @@ type message struct {
 	// statements counts those that have begun to run. short is set once it is known to have few in all.
 	statements int
 	short      bool
-	repeats    repeats
+	drawn      sequence.Ahead
 }
 
 // owed returns the age and the wait with which a step starts.

@@ -101,13 +101,7 @@ func (s *Session) Suspend(wait func(struct{}) bool) error {
 // settleSequences comes before other statements run, whose values must follow those that this one has shown. It leaves task paused.
 func (x *execution) settleSequences(task *cpu.Task) {
 	task.Pause()
-	for name, a := range x.allotments {
-		if x.lastFetched == nil {
-			x.lastFetched = map[string]int64{}
-		}
-		x.lastFetched[name] = a.Used
-	}
-	x.returnUnused()
+	x.draws.Settle(x.ctx)
 	task.Pause()
 }
 

@@ -53,7 +53,7 @@ func (x *execution) finishLoad(l *load.Loader, failure error, noun string) (reje
 
 func (c *change) insertReadings(x *execution) error {
 	if c.OnConflict == bind.DoUpdate {
-		x.routine = audit.Correction
+		x.audited.NoteRoutine(audit.Correction)
 	}
 	source := &load.Source{Texts: [...]string{x.source.Text, x.executeText}, Parameters: x.parameters, Rounded: x.session.rounded}
 	l := x.newLoader(c.Table, load.Config{Source: source, RepeatsAllowed: c.OnConflict == bind.DoNothing, Overwrites: c.OnConflict == bind.DoUpdate})

@@ -10,8 +10,7 @@ import (
 	"shoal/internal/sql/sequence"
 )
 
-// A message that repeats one INSERT takes the serial values of all its repeats in one draw, as a VALUES list does. They have
-// all arrived by then, and read nothing, so nobody can tell that from a draw for each.
+// This file counts the rows and the repeats that an INSERT draws serial values for at once. See sequence.Ahead.
 
 // Lookahead knows what has arrived behind the running statement.
 type Lookahead interface {
@@ -22,49 +21,27 @@ type Lookahead interface {
 // SetLookahead names the Lookahead of the statements that run from now on, or none.
 func (s *Session) SetLookahead(ahead Lookahead) { s.ahead = ahead }
 
-// repeats is what an INSERT leaves to the statement after it.
-type repeats struct {
-	// count is how many statements its values were drawn for.
-	count      int
-	shape      string
-	allotments map[string]*sequence.Allotment
-}
-
-// repeatShape is what a statement and its repeats have in common.
-func repeatShape(s *parse.Statement) []byte { return bytes.TrimSpace(s.Shape) }
-
 // HasText reports whether the statement was prepared from a text like this one.
 func (p *Prepared) HasText(text string) bool {
 	const around = "; \t\r\n"
 	return p.source != nil && strings.Trim(p.source.Text, around) == strings.Trim(text, around)
 }
 
-// takeRepeats starts a statement with what the one before has drawn for it.
-func (x *execution) takeRepeats() {
-	m := &x.session.message
-	if left := m.repeats; left.count > 0 && x.source != nil && left.shape == string(repeatShape(x.source)) {
-		x.repeated, x.repeats = left, left.count-1
-	}
-	m.repeats = repeats{}
-}
-
-// leaveRepeats ends a statement that has succeeded.
-func (x *execution) leaveRepeats() {
-	if x.repeats > 0 {
-		x.session.message.repeats, x.allotments = repeats{x.repeats, string(repeatShape(x.source)), x.allotments}, nil
-	}
-}
-
 // countRepeats returns how many statements the running one draws for, beside itself.
 func (x *execution) countRepeats() int {
-	if x.repeated.count > 0 {
-		return x.repeats
-	}
-	if x.session.ahead == nil || x.last || x.longInsert != nil || x.change == nil || x.change.Listed == 0 || x.change.OnConflict == bind.DoUpdate {
+	if x.session.ahead == nil || x.last || x.longInsert != nil || !x.change.readsNothing() {
 		return 0
 	}
+	return x.session.ahead.Repeats(shortMessage - 1)
+}
+
+// readsNothing reports whether a change, which may be nil, is an INSERT of listed rows that shows nothing of any table.
+func (c *change) readsNothing() bool {
+	if c == nil || c.Listed == 0 || c.OnConflict == bind.DoUpdate {
+		return false
+	}
 	reads := false
-	for _, root := range append([]plan.Node{x.change.query.logical, x.change.Returning}, x.change.Kept...) {
+	for _, root := range append([]plan.Node{c.query.logical, c.Returning}, c.Kept...) {
 		if root != nil {
 			plan.Visitor{Node: func(n plan.Node) {
 				_, scans := n.(*plan.Scan)
@@ -72,10 +49,33 @@ func (x *execution) countRepeats() int {
 			}}.WalkNode(root)
 		}
 	}
-	if reads {
+	return !reads
+}
+
+// listedRows returns the length of an INSERT's VALUES list, or 0. The change and the long list may be nil.
+func (c *change) listedRows(long *parse.Rows) int64 {
+	switch {
+	case long != nil:
+		return int64(long.Len())
+	case c != nil:
+		return int64(c.Listed)
+	}
+	return 0
+}
+
+// listedDraws counts the rows of an INSERT's VALUES list that take their default from a sequence.
+func (c *change) listedDraws(name string, long *parse.Rows) int64 {
+	if c == nil {
 		return 0
 	}
-	return x.session.ahead.Repeats(shortMessage - 1)
+	switch draws, owned := c.Draws[name]; {
+	case !owned || long == nil:
+		return int64(draws.Rows)
+	case draws.Item < 0:
+		return c.listedRows(long)
+	default:
+		return int64(long.Defaults(draws.Item))
+	}
 }
 
 // restOfText is the Lookahead of the simple protocol.
@@ -88,7 +88,7 @@ type restOfText struct {
 func (r *restOfText) Repeats(most int) (count int) {
 	var later parse.Statement
 	for next, found := r.next, false; count < most; count++ {
-		if next, found = later.Scan(r.text, next); !found || !bytes.Equal(repeatShape(&later), repeatShape(r.running)) {
+		if next, found = later.Scan(r.text, next); !found || !bytes.Equal(sequence.RepeatShape(&later), sequence.RepeatShape(r.running)) {
 			break
 		}
 	}

@@ -12,8 +12,10 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
+	"shoal/internal/sql/backup"
 	"shoal/internal/sql/load"
 	"shoal/internal/sql/parse"
+	"shoal/internal/sql/sequence"
 	"shoal/internal/sql/settings"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
@@ -33,14 +35,9 @@ const (
 // Every error that its methods return has already failed the transaction.
 type Session struct {
 	console bool
-	// restores lets the session use the tables that a restore has closed.
-	restores bool
-	// restored, unless it is 0, is the only table that the session may write.
-	restored catalog.TableID
+	restore backup.Restore
 	// deadline is by when its writes and commits must begin.
 	deadline backend.Deadline
-	// closed has the tables that its commits have closed, until it has asked for their ids.
-	closed map[string]catalog.TableID
 	// rounded is what parsing has rounded in the running statement's parameters.
 	rounded load.RoundedIntegers
 	// address is the client's.
@@ -83,7 +80,7 @@ type Session struct {
 	message message
 	// ahead may be nil.
 	ahead Lookahead
-	taken takenValues
+	taken sequence.Taken
 	// held has the snapshots that are in lasting use.
 	held holds
 

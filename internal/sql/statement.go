@@ -210,7 +210,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 	if bound.Change == nil {
 		p.run = func(x *execution) (string, error) {
 			err := x.answer(query)
-			if x.counterLocked && x.rows == 0 {
+			if x.draws.Locked && x.rows == 0 {
 				err = x.mayWait(err)
 			}
 			return countTag("SELECT", x.rows), err

@@ -10,7 +10,9 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/sql/audit"
 	"shoal/internal/sql/commit"
+	"shoal/internal/sql/sequence"
 	"shoal/internal/sql/settings"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -37,9 +39,8 @@ type transaction struct {
 	role      catalog.Role
 	heldBytes int
 	// named is a stored catalog in which the tables that it has written have the names by which it did so.
-	named *catalog.Catalog
-	// audited is set while a statement in the audit log has yet to be committed.
-	audited bool
+	named   *catalog.Catalog
+	audited audit.Transaction
 	// text is the client's text that is running, and keepsText says that changes came from it.
 	// keptTexts holds the earlier such texts, by their memory.
 	text      string
@@ -50,9 +51,8 @@ type transaction struct {
 	steps []step
 	rigid bool
 	// read lists the stored tables that its statements have read.
-	read []catalog.TableID
-	// counters lists the sequences of stored tables that it has drawn from or set.
-	counters []*catalog.Sequence
+	read      []catalog.TableID
+	sequences sequence.Used
 	// sink is that of its last statement.
 	sink Sink
 	commit.Work
@@ -128,7 +128,7 @@ func (x *execution) checkWritable(command string) error {
 }
 
 func (s *Session) rollback() {
-	s.auditRollback()
+	s.transaction.audited.Rollback(s.actor())
 	if s.transaction.open {
 		before := s.transaction.settingsBefore
 		s.settings = sessionSettings{before, before}

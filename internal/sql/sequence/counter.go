@@ -15,7 +15,6 @@ import (
 	"sync"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/sql/system"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -53,20 +52,20 @@ func (all *Counters) of(s *catalog.Sequence) *counter {
 	return c.(*counter)
 }
 
-// Row names a sequence's row.
-func Row(s *catalog.Sequence) backend.Mutation {
+// rowOf names a sequence's row.
+func rowOf(s *catalog.Sequence) backend.Mutation {
 	return backend.Mutation{Table: catalog.SequenceTable, Device: keys.Global, RowKey: string(binary.BigEndian.AppendUint64(nil, s.ID))}
 }
 
-// StateIn reads a sequence's row, which is nil at first.
-func StateIn(row []types.Value, s *catalog.Sequence) system.Counter {
+// stateIn reads a sequence's row, which is nil at first.
+func stateIn(row []types.Value, s *catalog.Sequence) State {
 	switch len(row) {
 	case 0:
-		return system.Counter{Next: s.Start}
+		return State{Next: s.Start}
 	case 1:
-		return system.Counter{Next: row[0].Int()}
+		return State{Next: row[0].Int()}
 	}
-	return system.Counter{Next: row[0].Int(), SetBacks: row[1].Int()}
+	return State{Next: row[0].Int(), SetBacks: row[1].Int()}
 }
 
 // hiddenSets counts the calls of setval that did not raise a sequence, and so may not show in its next value.
@@ -81,9 +80,9 @@ func hiddenSets(row []types.Value) (count int64) {
 func (c *counter) change(ctx context.Context, w backend.Writer, sets bool, to func(next int64) int64) (err error) {
 	end := c.progress.follow(backend.TimesheetOf(ctx))
 	defer func() { end(err) }()
-	m := Row(c.sequence)
+	m := rowOf(c.sequence)
 	for range maxAttempts {
-		state := StateIn(c.stored, c.sequence)
+		state := stateIn(c.stored, c.sequence)
 		next := to(state.Next)
 		idleSets := hiddenSets(c.stored) - state.SetBacks
 		if sets && next < state.Next {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/settings"
@@ -19,28 +18,6 @@ import (
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
-
-// BackupSource is what the views that a backup reads need of a Session.
-type BackupSource interface {
-	ClusterID() string
-	// KeepsOldFunctions reports whether a view needs catalog.FunctionsOption to be made again as it is.
-	KeepsOldFunctions(*catalog.View) bool
-	// IsFirstReleaseBackup reports whether the statement is the one with which the backup command of
-	// release 0.1.0 lists the tables.
-	IsFirstReleaseBackup() bool
-	// NextValues returns the value that each sequence would give out next, now.
-	NextValues([]*catalog.Sequence) ([]Counter, error)
-	// JoinRestore lets the session use the tables that a restore has closed. Unless only is 0, it can then write no table but that.
-	JoinRestore(only catalog.TableID)
-	// InRestore reports whether the session has done that.
-	InRestore() bool
-	// TakeClosed returns, once, the id of a table that a commit of the session has closed, or else 0.
-	TakeClosed(name string) catalog.TableID
-	// Exporter may return nil.
-	Exporter() backend.Exporter
-	// ExportedSnapshot returns that of the transaction, which must keep it.
-	ExportedSnapshot() (backend.Snapshot, error)
-}
 
 // definition is a row of shoal.definitions. Run in order, the statements recreate a
 // cluster's tables, views and settings.
@@ -58,7 +35,7 @@ func definitions() *View {
 				"the backup command of release 0.1.0 would leave out the text readings of this cluster; use the program that the nodes run")
 		}
 		hidden := func(id catalog.TableID) int64 { return s.Catalog().Retention(id).Freed }
-		if snapshot, err := s.ExportedSnapshot(); err == nil {
+		if snapshot, err := s.Backup().Snapshot(); err == nil {
 			if err := checkWhole(snapshot.Catalog); err != nil {
 				return nil, err
 			}

@@ -107,7 +107,7 @@ func importAccounts(s Session, args []types.Value) (types.Value, error) {
 				kept = append(kept, types.NewText("token "+name))
 			}
 		}
-		if s.InRestore() && !all.ReadByGrants && c.ClusterVersion >= version.V7 {
+		if s.Restore().Joined() && !all.ReadByGrants && c.ClusterVersion >= version.V7 {
 			// Restoring an earlier release's backup is an upgrade too.
 			c.GrantOpenTables(slices.DeleteFunc(c.Accounts(), func(who catalog.Grantee) bool { return slices.Contains(before, who) }))
 		}

@@ -31,15 +31,15 @@ var backupFunctions = map[string]struct {
 }
 
 func withExporter(s Session, get func(backend.Exporter) ([]byte, error)) (types.Value, error) {
-	if s.Exporter() == nil {
+	if s.Backup().Exporter == nil {
 		return types.Null(), sqlstate.NotSupported("an export from this engine")
 	}
-	data, err := get(s.Exporter())
+	data, err := get(s.Backup().Exporter)
 	return types.NewText(string(data)), err
 }
 
 func exportLines(s Session, args []types.Value) (types.Value, error) {
-	snapshot, err := s.ExportedSnapshot()
+	snapshot, err := s.Backup().Snapshot()
 	if err != nil {
 		return types.Null(), err
 	}

@@ -18,7 +18,7 @@ func beginRestore(s Session, args []types.Value) (id types.Value, err error) {
 	change := s.ChangeCatalog
 	if table := s.Catalog().Tables[args[0].Text()]; table != nil && table.ID >= catalog.FirstPrivateID {
 		change = s.ChangeDraft
-	} else if own := s.TakeClosed(args[0].Text()); own != 0 {
+	} else if own := s.Restore().TakeClosed(args[0].Text()); own != 0 {
 		return types.NewInt(int64(own)), nil
 	}
 	err = change(func(c *catalog.Catalog) error {
@@ -33,7 +33,7 @@ func beginRestore(s Session, args []types.Value) (id types.Value, err error) {
 }
 
 func joinRestore(s Session, _ []types.Value) (types.Value, error) {
-	s.JoinRestore(0)
+	s.Restore().Join(0)
 	return types.NewBool(true), nil
 }
 
@@ -43,7 +43,7 @@ func loadRestore(s Session, args []types.Value) (types.Value, error) {
 	if backend.CheckTables(s.Catalog(), table) != nil {
 		return types.Null(), backend.ErrRestoreEnded()
 	}
-	s.JoinRestore(table)
+	s.Restore().Join(table)
 	return types.NewBool(true), nil
 }
 

@@ -9,9 +9,6 @@ import (
 	"shoal/internal/values/types"
 )
 
-// Counter is a sequence's next value, and how often setval has lowered that.
-type Counter struct{ Next, SetBacks int64 }
-
 // sequenceState is a row of shoal.sequences. Given to setval, value and used put a sequence in that state.
 type sequenceState struct {
 	table    string
@@ -46,7 +43,7 @@ func listSequences(s Session) (list []sequenceState, _ error) {
 		// A backup would keep them, without the doubt.
 		return nil, sqlstate.Errorf(sqlstate.Unavailable, "the counters of sequences are not known until shoal recover has moved them past the values in use; if it has stopped, run it again")
 	}
-	values, err := s.NextValues(plan.Map(list, func(s sequenceState) *catalog.Sequence { return s.column.Sequence }))
+	values, err := s.Backup().Sequences(s.Context(), plan.Map(list, func(s sequenceState) *catalog.Sequence { return s.column.Sequence }))
 	for i, counter := range values {
 		most := min(int64(math.MaxInt64)>>(64-8*list[i].column.Type.Size()), math.MaxInt64-1)
 		list[i].value, list[i].used, list[i].setBacks = min(counter.Next, most), counter.Next > most, counter.SetBacks

@@ -13,7 +13,7 @@ import (
 // cluster is a view of one row.
 func cluster() *View {
 	view := newView(catalog.ReadRole, func(s Session) ([]Session, error) { return []Session{s}, nil },
-		count("cluster_version", func(s Session) int64 { return int64(s.Catalog().ClusterVersion) }), text("cluster_id", Session.ClusterID))
+		count("cluster_version", func(s Session) int64 { return int64(s.Catalog().ClusterVersion) }), text("cluster_id", func(s Session) string { return s.Backup().Cluster }))
 	view.ShowsCatalog = true
 	return view
 }

@@ -13,6 +13,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/audit"
+	"shoal/internal/sql/backup"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
@@ -26,13 +27,19 @@ const Schema = "shoal"
 // Session is the statement that uses a view or function. The builtin.Session of a
 // statement that calls a function must implement it.
 type Session interface {
-	BackupSource
 	Context() context.Context
 	// Catalog has the transaction's own definitions, and Committed is the same without them.
 	Catalog() *catalog.Catalog
 	Committed() *catalog.Catalog
 	SearchPath() pgcatalog.SearchPath
 	Admin() backend.Admin
+	Backup() backup.Source
+	Restore() *backup.Restore
+	// IsFirstReleaseBackup reports whether the statement is the one with which the backup command of
+	// release 0.1.0 lists the tables.
+	IsFirstReleaseBackup() bool
+	// KeepsOldFunctions reports whether a view needs catalog.FunctionsOption to be made again as it is.
+	KeepsOldFunctions(*catalog.View) bool
 	// MoveRejected backfills the rejected readings of a table that pass a condition, and returns
 	// how many of them it saved and removed.
 	MoveRejected(table, condition string) (int64, error)
