@@ -48,19 +48,19 @@ type censused struct {
 }
 
 // searchAbandoned follows the node's censuses until ctx ends. It may wait for a bucket, which they must not.
-func (s *Service) searchAbandoned(ctx context.Context) {
+func (cs *census) searchAbandoned(ctx context.Context) {
 	var objectSpans map[segment.ID]keys.Span
-	for wait.Tick(ctx, s.config.Tuning.Step) {
-		if found := s.censused.Swap(nil); found != nil {
+	for wait.Tick(ctx, cs.config.Tuning.Step) {
+		if found := cs.censused.Swap(nil); found != nil {
 			var abandoned map[segment.ID]bool
-			abandoned, objectSpans = s.findAbandoned(ctx, found, objectSpans)
-			s.tellAbandoned(ctx, found.names, abandoned)
+			abandoned, objectSpans = cs.findAbandoned(ctx, found, objectSpans)
+			cs.tellAbandoned(ctx, found.names, abandoned)
 		}
 	}
 }
 
 // findAbandoned also returns the spans of the objects that it has looked at, given those from before.
-func (s *Service) findAbandoned(ctx context.Context, found *censused, objectSpans map[segment.ID]keys.Span) (map[segment.ID]bool, map[segment.ID]keys.Span) {
+func (cs *census) findAbandoned(ctx context.Context, found *censused, objectSpans map[segment.ID]keys.Span) (map[segment.ID]bool, map[segment.ID]keys.Span) {
 	abandoned, spans, began := map[segment.ID]bool{}, map[segment.ID]keys.Span{}, time.Now()
 	// A new census taker may need several rounds to look at every object once. Those that a split may have cut go first.
 	var cut, others []sharing
@@ -74,8 +74,8 @@ func (s *Service) findAbandoned(ctx context.Context, found *censused, objectSpan
 	for _, f := range append(cut, others...) {
 		span, known := found.copies.spanOf(f.ID)
 		if !known && f.Bin.IsArchive() {
-			if span, known = objectSpans[f.ID]; !known && time.Since(began) < s.config.Tuning.CensusEvery && ctx.Err() == nil {
-				part, err := segment.Files{Source: s, Cache: new(segment.Cache)}.Describe(f.Ref)
+			if span, known = objectSpans[f.ID]; !known && time.Since(began) < cs.config.Tuning.CensusEvery && ctx.Err() == nil {
+				part, err := segment.Files{Source: cs.files, Cache: new(segment.Cache)}.Describe(f.Ref)
 				span, known = part.Span, err == nil
 			}
 		}
@@ -90,7 +90,7 @@ func (s *Service) findAbandoned(ctx context.Context, found *censused, objectSpan
 }
 
 // tellAbandoned tells the voters of the ranges that name some files. The next census does so again.
-func (s *Service) tellAbandoned(ctx context.Context, names []naming, abandoned map[segment.ID]bool) {
+func (cs *census) tellAbandoned(ctx context.Context, names []naming, abandoned map[segment.ID]bool) {
 	if len(abandoned) == 0 {
 		return
 	}
@@ -102,31 +102,31 @@ func (s *Service) tellAbandoned(ctx context.Context, names []naming, abandoned m
 			}
 		}
 	}
-	told := slices.DeleteFunc(slices.Clone(s.knownMembers()), func(m Member) bool { return lists[m.ID] == nil })
+	told := slices.DeleteFunc(slices.Clone(cs.knownMembers()), func(m Member) bool { return lists[m.ID] == nil })
 	eachUp(ctx, told, func(ctx context.Context, node topology.NodeID) {
-		_, _ = transport.CallValue[struct{}](ctx, s.config.Transport, node, kindAbandoned|transport.Bulk, lists[node])
+		_, _ = transport.CallValue[struct{}](ctx, cs.config.Transport, node, kindAbandoned|transport.Bulk, lists[node])
 	})
 }
 
-func (s *Service) serveAbandoned(_ context.Context, files []segment.ID) (struct{}, error) {
+func (mg *merger) serveAbandoned(_ context.Context, files []segment.ID) (struct{}, error) {
 	abandoned := map[segment.ID]bool{}
 	for _, id := range files {
 		abandoned[id] = true
 	}
-	s.abandoned.Store(&abandoned)
+	mg.abandoned.Store(&abandoned)
 	return struct{}{}, nil
 }
 
 // leaveAbandoned writes a range's part of one such file again, and reports whether it has.
-func (s *Service) leaveAbandoned(ctx context.Context, task *cpu.Task, r led, room func() int64) (left bool, failures error) {
-	abandoned := s.abandoned.Load()
+func (mg *merger) leaveAbandoned(ctx context.Context, task *cpu.Task, r led, room func() int64) (left bool, failures error) {
+	abandoned := mg.abandoned.Load()
 	if abandoned == nil {
 		return false, nil
 	}
 	policy := sealed.Policy{Fits: func(bytes int64) bool { return bytes <= room() }}
 	for _, e := range entriesOf(r.data) {
 		if e.Retired == 0 && (*abandoned)[e.ID] && policy.Affords(e) {
-			err := s.takeStep(ctx, task, r, sealed.Rewrite(e))
+			err := mg.takeStep(ctx, task, r, sealed.Rewrite(e))
 			if err == nil {
 				return true, failures
 			}

@@ -42,7 +42,8 @@ func isFoundAbandoned(t *testing.T, parts map[keys.Span]keys.Span) bool {
 	for own, part := range parts {
 		found.names = append(found.names, naming{topology.Range{Span: own}, true, sealed.AppendEntries(nil, []sealed.Entry{{File: file, Span: info.Span.Intersect(part)}}), false})
 	}
-	s := &Service{config: Config{Folder: folder, Tuning: DefaultTuning()}}
+	en := &env{config: Config{Folder: folder, Tuning: DefaultTuning()}}
+	s := &census{env: en, files: &reader{env: en}}
 	abandoned, _ := s.findAbandoned(t.Context(), found, nil)
 	return abandoned[file.ID]
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/control/gossip"
+	"shoal/internal/storage/archive"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
@@ -19,99 +20,116 @@ import (
 	"shoal/internal/values/topology"
 )
 
+// archiver moves old segments to the bucket and back, and deletes the objects that nothing names.
+type archiver struct {
+	*env
+	archive  *archive.Archive
+	files    segment.Source
+	placer   *placer
+	merger   *merger
+	repairer *repairer
+	census   *census
+	freeing  *freeing
+	// uploadFailure and swept are those of the last round of each.
+	uploadFailure atomic.Pointer[error]
+	swept         atomic.Pointer[swept]
+	// awaitsSites says that only a silent node can tell whether the cluster is a copy.
+	awaitsSites atomic.Bool
+}
+
 // archiveAddress returns where a bin's objects are.
-func (s *Service) archiveAddress(ctx context.Context, bin segment.Bin) (string, error) {
-	if bin.Archive() >= len(s.config.Meta.Catalog().Archives) && s.replicas.Stamp != nil {
-		_, _ = s.replicas.Stamp(ctx) // It brings the catalog up to date, and the check below tells if it has not.
+func (en *env) archiveAddress(ctx context.Context, bin segment.Bin) (string, error) {
+	if bin.Archive() >= len(en.config.Meta.Catalog().Archives) && en.replicas.Stamp != nil {
+		_, _ = en.replicas.Stamp(ctx) // It brings the catalog up to date, and the check below tells if it has not.
 	}
-	if all := s.config.Meta.Catalog().Archives; bin.Archive() < len(all) {
+	if all := en.config.Meta.Catalog().Archives; bin.Archive() < len(all) {
 		return all[bin.Archive()].String(), nil
 	}
 	return "", fmt.Errorf("this node has not heard of archive %d", bin.Archive())
 }
 
 // archiveRanges moves the led ranges' segments to the bucket and back, as their tables say, until ctx ends.
-func (s *Service) archiveRanges(ctx context.Context) {
+func (ar *archiver) archiveRanges(ctx context.Context) {
 	const steps = 10
-	for wait.Tick(ctx, steps*s.config.Tuning.Step) {
-		if len(s.config.Meta.Catalog().Archives) == 0 {
+	for wait.Tick(ctx, steps*ar.config.Tuning.Step) {
+		if len(ar.config.Meta.Catalog().Archives) == 0 {
 			continue
 		}
-		s.archive.RecheckDamage()
+		ar.archive.RecheckDamage()
 		var failure error
 		returned := map[topology.NodeID]int64{}
-		for _, r := range s.ledRanges(ctx) {
-			if err := s.archiveRange(ctx, r, returned); err != nil && ctx.Err() == nil {
-				if failure = err; s.uploadFailure.Swap(&err) == nil {
-					s.config.Log.Warn("old history cannot move to the bucket yet, and stays on disk", "error", err)
+		for _, r := range ar.ledRanges(ctx) {
+			if err := ar.archiveRange(ctx, r, returned); err != nil && ctx.Err() == nil {
+				if failure = err; ar.uploadFailure.Swap(&err) == nil {
+					ar.config.Log.Warn("old history cannot move to the bucket yet, and stays on disk", "error", err)
 				}
 			}
 		}
 		if failure == nil {
-			s.uploadFailure.Store(nil)
+			ar.uploadFailure.Store(nil)
 		}
 	}
 }
 
 // archiveRange gives a range a turn, and returns the failure of an upload. returned has the bytes that the round has brought back to each node.
-func (s *Service) archiveRange(ctx context.Context, r led, returned map[topology.NodeID]int64) error {
+func (ar *archiver) archiveRange(ctx context.Context, r led, returned map[topology.NodeID]int64) error {
 	const mostFailures, atOnce = 3, 8
-	stamp, err := s.replicas.Stamp(ctx)
+	stamp, err := ar.replicas.Stamp(ctx)
 	entries := LiveEntries(r.data)
 	var uploading errgroup.Group
 	var failures atomic.Int32
 	uploading.SetLimit(atOnce)
 	// Files that cannot be read must not keep the same others waiting.
 	rand.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
-	for began := time.Now(); len(entries) > 0 && err == nil && failures.Load() < mostFailures && time.Since(began) < s.config.Tuning.CensusEvery; entries = entries[1:] {
-		e, c := entries[0], s.config.Meta.Catalog()
+	for began := time.Now(); len(entries) > 0 && err == nil && failures.Load() < mostFailures && time.Since(began) < ar.config.Tuning.CensusEvery; entries = entries[1:] {
+		e, c := entries[0], ar.config.Meta.Catalog()
 		table, bin := c.TableByID(keyspace.LayerOwner(e.Table)), segment.ArchiveBin(len(c.Archives)-1)
 		_, recorded := c.ArchiveKeeps[keyspace.LayerOwner(e.Table)]
 		switch {
 		case table == nil:
 		case table.ArchiveAfter == 0:
-			if e.Bin.IsArchive() && claimRoom(s.config.Members(), r.Range, e.Bytes, returned) {
-				err = s.bringBack(ctx, r, e)
+			if e.Bin.IsArchive() && claimRoom(ar.config.Members(), r.Range, e.Bytes, returned) {
+				err = ar.bringBack(ctx, r, e)
 			}
 		case c.Settings.Archive == "" || e.Bin >= bin || e.Bin.IsArchive() && c.Archives[e.Bin.Archive()].Use != catalog.LeftArchive:
 		// A new file may yet be merged.
-		case !e.Bin.IsArchive() && (!s.isOld(table, e) || stamp <= e.Deadline):
-		case !recorded || !s.isOriginal(ctx, c):
+		case !e.Bin.IsArchive() && (!ar.isOld(table, e) || stamp <= e.Deadline):
+		case !recorded || !ar.isOriginal(ctx, c):
 			err = errNoEffect
 		default:
 			uploading.Go(func() error {
-				if err := s.upload(ctx, e.Ref, bin); err != nil {
+				if err := ar.upload(ctx, e.Ref, bin); err != nil {
 					failures.Add(1)
 					return err
 				}
-				if err := s.proposeNow(ctx, r, command.NewArchive(r.Span, e, bin)); err != nil {
+				if err := ar.placer.proposeNow(ctx, r, command.NewArchive(r.Span, e, bin)); err != nil {
 					failures.Add(mostFailures)
-					s.note(ctx, "archiving", r.ID, err)
+					ar.note(ctx, "archiving", r.ID, err)
 				}
 				return nil
 			})
 		}
 	}
-	s.note(ctx, "archiving", r.ID, err)
+	ar.note(ctx, "archiving", r.ID, err)
 	return uploading.Wait()
 }
 
-func (s *Service) isOld(table *catalog.Table, e sealed.Entry) bool {
-	return table != nil && table.ArchiveAfter > 0 && e.Window.To < s.Now()-table.ArchiveAfter.Microseconds()
+func (en *env) isOld(table *catalog.Table, e sealed.Entry) bool {
+	return table != nil && table.ArchiveAfter > 0 && e.Window.To < en.Now()-table.ArchiveAfter.Microseconds()
 }
 
-func (s *Service) upload(ctx context.Context, ref segment.Ref, bin segment.Bin) error {
-	return s.archive.Upload(ctx, s, ref, bin, func(bytes int) error {
-		s.pace(ctx, bytes)
+func (ar *archiver) upload(ctx context.Context, ref segment.Ref, bin segment.Bin) error {
+	return ar.archive.Upload(ctx, ar.files, ref, bin, func(bytes int) error {
+		ar.repairer.pace(ctx, bytes)
 		return ctx.Err()
 	})
 }
 
 // bringBack writes a segment again, so it gets a new id, which no census can have condemned.
-func (s *Service) bringBack(ctx context.Context, r led, e sealed.Entry) error {
-	task := s.config.CPU.Background(ctx)
+func (ar *archiver) bringBack(ctx context.Context, r led, e sealed.Entry) error {
+	task := ar.config.CPU.Background(ctx)
 	defer task.Pause()
-	return s.takeStep(ctx, task, r, sealed.Rewrite(e))
+	return ar.merger.takeStep(ctx, task, r, sealed.Rewrite(e))
 }
 
 // claimRoom adds some bytes to what each of a range's members is about to get, unless that would leave one under a quarter of its room.

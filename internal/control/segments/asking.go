@@ -24,43 +24,23 @@ type censusRequest struct {
 	Fresh bool
 }
 
-func (s *Service) serveCensus(ctx context.Context, request censusRequest) (summary, error) {
-	if !s.leadsMeta() {
-		return summary{}, errors.New("no leader of the meta range has answered")
-	}
-	if request.Fresh {
-		if err := s.takeCensus(ctx, request.Node); err != nil {
-			return summary{}, err
-		}
-	}
-	found := s.findings.Load()
-	if found == nil || found.Orders[request.Node] == nil {
-		return summary{}, errors.New("the census of segments has missed this node")
-	}
-	count := summary{Own: len(found.Orders[request.Node].Fetch), Lost: len(found.Lost), Unplaced: found.Unplaced}
-	for _, orders := range found.Orders {
-		count.All += len(orders.Fetch)
-	}
-	return count, nil
-}
-
 // askCensus asks all the meta range's voters at once, since any may be paused.
-func (s *Service) askCensus(ctx context.Context, fresh bool) (summary, error) {
+func (en *env) askCensus(ctx context.Context, fresh bool) (summary, error) {
 	type answer struct {
 		summary
 		err error
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout)
 	defer cancel()
-	s.noteMembers()
-	voters := slices.DeleteFunc(slices.Clone(s.config.Meta.View().Meta.Replicas), func(r topology.Replica) bool {
-		m, _ := find(s.knownMembers(), r.Node)
-		return !r.Role.Votes() || !m.Up && !s.stopped.Load()
+	en.noteMembers()
+	voters := slices.DeleteFunc(slices.Clone(en.config.Meta.View().Meta.Replicas), func(r topology.Replica) bool {
+		m, _ := find(en.knownMembers(), r.Node)
+		return !r.Role.Votes() || !m.Up && !en.stopped.Load()
 	})
 	answers, last := make(chan answer, len(voters)), answer{err: errors.New("no voter of the meta range is up")}
 	for _, voter := range voters {
 		go func() {
-			count, err := transport.CallValue[summary](ctx, s.config.Transport, voter.Node, kindCensus, censusRequest{s.config.Node, fresh})
+			count, err := transport.CallValue[summary](ctx, en.config.Transport, voter.Node, kindCensus, censusRequest{en.config.Node, fresh})
 			answers <- answer{count, err}
 		}()
 	}

@@ -24,10 +24,10 @@ type Backups struct {
 }
 
 // findBackups must follow the reports.
-func (s *Service) findBackups(ctx context.Context) (Backups, error) {
+func (cs *census) findBackups(ctx context.Context) (Backups, error) {
 	// Reading the clock brings the catalog up to date.
-	stamp, err := s.replicas.Stamp(ctx)
-	return Backups{stamp, s.config.Meta.Catalog().RunningBackups(s.Now()), cmp.Or(s.findings.Load(), new(Findings)).UnnamedAt}, err
+	stamp, err := cs.replicas.Stamp(ctx)
+	return Backups{stamp, cs.config.Meta.Catalog().RunningBackups(cs.Now()), cmp.Or(cs.findings.Load(), new(Findings)).UnnamedAt}, err
 }
 
 // mayList reports whether one may need a file that has a deadline, and was unnamed by a stamp.

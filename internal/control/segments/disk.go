@@ -31,26 +31,26 @@ func (s *Service) watchDisk(ctx context.Context) {
 }
 
 // checkDisk fails if the node has stopped for a failing disk. Its copies then count for nothing.
-func (s *Service) checkDisk() error {
-	if err := s.config.Failure(); durable.IsFailing(err) {
+func (en *env) checkDisk() error {
+	if err := en.config.Failure(); durable.IsFailing(err) {
 		return err
 	}
 	return nil
 }
 
 // scrub reads every copy again and again, until ctx ends. The order is random, so restarts keep no copy from its turn.
-func (s *Service) scrub(ctx context.Context) {
+func (hd *holder) scrub(ctx context.Context) {
 	const bytesPerSecond, rest = 16 << 20, time.Hour
-	for pause := cmp.Or(s.config.Tuning.ScrubAfter, rest); wait.Sleep(ctx, pause); pause = rest {
-		copies := s.config.Folder.List()
+	for pause := cmp.Or(hd.config.Tuning.ScrubAfter, rest); wait.Sleep(ctx, pause); pause = rest {
+		copies := hd.config.Folder.List()
 		rand.Shuffle(len(copies), func(i, j int) { copies[i], copies[j] = copies[j], copies[i] })
 		for _, held := range copies {
-			err := s.config.Folder.Scrub(held.Ref, func(bytes int) error {
+			err := hd.config.Folder.Scrub(held.Ref, func(bytes int) error {
 				wait.Tick(ctx, time.Duration(bytes)*time.Second/bytesPerSecond)
 				return ctx.Err()
 			})
 			if errors.Is(err, segment.ErrDamaged) {
-				s.config.Log.Warn("a copy of a segment is damaged, and will be fetched again", "error", err)
+				hd.config.Log.Warn("a copy of a segment is damaged, and will be fetched again", "error", err)
 			}
 		}
 	}

@@ -3,13 +3,10 @@ package segments
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/network/transport"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
@@ -17,63 +14,6 @@ import (
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
-
-func (s *Service) serveCopies(context.Context, struct{}) ([][]byte, error) {
-	report := Report{Node: s.config.Node}
-	for _, held := range s.config.Folder.List() {
-		report.Copies = append(report.Copies, Copy{Copy: held})
-	}
-	return [][]byte{report.encode()}, s.checkDisk()
-}
-
-func (s *Service) serveTrouble(context.Context, struct{}) ([]archiveTrouble, error) {
-	return []archiveTrouble{s.archiveTrouble()}, nil
-}
-
-// gather gives one node's answer at a time to take, and leaves out those that are slow.
-func gather[Item any](ctx context.Context, s *Service, members []Member, kind transport.Kind, take func(topology.NodeID, Item)) {
-	var mu sync.Mutex
-	eachUp(ctx, members, func(ctx context.Context, node topology.NodeID) {
-		ctx, cancel := context.WithTimeout(ctx, quickCall)
-		defer cancel()
-		items, _ := transport.CallValue[[]Item](ctx, s.config.Transport, node, kind|transport.Bulk, struct{}{})
-		mu.Lock()
-		defer mu.Unlock()
-		for _, item := range items {
-			take(node, item)
-		}
-	})
-}
-
-// gatherTrouble returns the objects that are missing, and why some node cannot use the bucket.
-func (s *Service) gatherTrouble(ctx context.Context) (missing map[segment.ID]bool, failure string) {
-	if len(s.config.Meta.Catalog().Archives) == 0 {
-		return nil, ""
-	}
-	missing = map[segment.ID]bool{}
-	gather(ctx, s, s.knownMembers(), kindTrouble, func(node topology.NodeID, trouble archiveTrouble) {
-		for _, id := range trouble.Missing {
-			missing[id] = true
-		}
-		if trouble.Failure != "" {
-			failure = max(failure, fmt.Sprintf("node %d cannot use the bucket: %s", node, trouble.Failure))
-		}
-	})
-	return missing, failure
-}
-
-func (s *Service) serveSpoiled(context.Context, struct{}) ([]segment.Ref, error) {
-	return s.archive.Damaged(), nil
-}
-
-// gatherSpoiled returns the objects that any node's reads have found damaged.
-func (s *Service) gatherSpoiled(ctx context.Context) map[segment.Ref]bool {
-	spoiled := map[segment.Ref]bool{}
-	if len(s.config.Meta.Catalog().Archives) > 0 {
-		gather(ctx, s, s.knownMembers(), kindSpoiled, func(_ topology.NodeID, ref segment.Ref) { spoiled[ref] = true })
-	}
-	return spoiled
-}
 
 // List returns the segments that reads may need, with their copies on the nodes that answer. It fails unless every range's leader answers.
 // If it is to return only those with a problem, it needs no majority, and adds a row for the keys that have no such answer.
@@ -88,7 +28,7 @@ func (s *Service) List(ctx context.Context, onlyWeak bool) ([]backend.SegmentSta
 	missing, failure := s.gatherTrouble(ctx)
 	spoiled := s.gatherSpoiled(ctx)
 	var report Report
-	gather(ctx, s, s.knownMembers(), kindCopies, func(_ topology.NodeID, encoded []byte) {
+	gather(ctx, s.env, s.knownMembers(), kindCopies, func(_ topology.NodeID, encoded []byte) {
 		if report.decode(encoded) == nil {
 			copies.add(&report)
 		}

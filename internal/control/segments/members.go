@@ -1,9 +1,3 @@
-// Package segments runs a cluster's sealed segments: it has ranges' leaders seal and merge, keeps the files with the ranges' voters,
-// serves their bytes, and finds which copies to delete. journal/segments.md and journal/history-on-voters.md have the reasons.
-//
-// One rule places them: every voter of a range has every file that the range names. A file is named once a majority has it, and a node
-// becomes a voter once it has them all. So history survives just what the log does. What is safe to delete follows from what
-// ranges name and what nodes say that they hold, and never from a timer.
 package segments
 
 import (
@@ -79,33 +73,33 @@ func scramble(a, b uint64) uint64 {
 	return (x ^ x>>31) * 0x94d049bb133111eb
 }
 
-func (s *Service) isUp(node topology.NodeID) bool {
-	m, _ := find(s.knownMembers(), node)
+func (en *env) isUp(node topology.NodeID) bool {
+	m, _ := find(en.knownMembers(), node)
 	return m.Up
 }
 
-func (s *Service) allUp(nodes []topology.NodeID) bool {
-	return !slices.ContainsFunc(nodes, func(node topology.NodeID) bool { return !s.isUp(node) })
+func (en *env) allUp(nodes []topology.NodeID) bool {
+	return !slices.ContainsFunc(nodes, func(node topology.NodeID) bool { return !en.isUp(node) })
 }
 
 // knownMembers lists them only when asked, which most nodes of a large cluster never are.
-func (s *Service) knownMembers() []Member {
-	if members := s.listed.Load(); members != nil {
+func (en *env) knownMembers() []Member {
+	if members := en.listed.Load(); members != nil {
 		return *members
 	}
-	return s.noteMembers()
+	return en.noteMembers()
 }
 
-func (s *Service) noteMembers() []Member {
+func (en *env) noteMembers() []Member {
 	var members []Member
-	for _, m := range s.config.Members() {
+	for _, m := range en.config.Members() {
 		if m.State != backend.NodeRemoved {
-			recorded, _ := s.config.Meta.View().Node(m.ID)
+			recorded, _ := en.config.Meta.View().Node(m.ID)
 			going := recorded.State == meta.Draining || recorded.Displaced || m.State == backend.NodeDead
-			awaited := m.State == backend.NodeDead && recorded.State == meta.Active && !recorded.Displaced && m.DownFor < 2*s.config.Tuning.CensusEvery
+			awaited := m.State == backend.NodeDead && recorded.State == meta.Active && !recorded.Displaced && m.DownFor < 2*en.config.Tuning.CensusEvery
 			members = append(members, Member{Node: m.Node, Up: m.IsUp() && !recorded.Displaced, Going: going, Full: m.DiskFull, Awaited: awaited})
 		}
 	}
-	s.listed.Store(&members)
+	en.listed.Store(&members)
 	return members
 }

@@ -4,56 +4,66 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/sealed"
+	"shoal/internal/storage/segment"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
 
+// merger writes the led ranges' segments again: to join them, to drop deleted readings, or to leave a shared file.
+type merger struct {
+	*env
+	placer *placer
+	// abandoned has the files that the node was last told of. Only mergeRanges uses a map that has been stored.
+	abandoned atomic.Pointer[map[segment.ID]bool]
+}
+
 // mergeRanges takes the steps that the led ranges' segments call for, until ctx ends.
-func (s *Service) mergeRanges(ctx context.Context) {
+func (mg *merger) mergeRanges(ctx context.Context) {
 	const steps = 10
-	for wait.Tick(ctx, steps*s.config.Tuning.Step) {
+	for wait.Tick(ctx, steps*mg.config.Tuning.Step) {
 		for busy := true; busy && ctx.Err() == nil; {
 			busy = false
-			for _, r := range s.ledRanges(ctx) {
-				merged, err := s.merge(ctx, r)
+			for _, r := range mg.ledRanges(ctx) {
+				merged, err := mg.merge(ctx, r)
 				busy = busy || merged
-				s.note(ctx, "merging", r.ID, err)
+				mg.note(ctx, "merging", r.ID, err)
 			}
 		}
 	}
 }
 
 // merge takes a step for each of a range's tables, and reports whether any succeeded.
-func (s *Service) merge(ctx context.Context, r led) (merged bool, _ error) {
-	task, retentions := s.config.CPU.Background(ctx), s.config.Meta.Catalog().Retentions
+func (mg *merger) merge(ctx context.Context, r led) (merged bool, _ error) {
+	task, retentions := mg.config.CPU.Background(ctx), mg.config.Meta.Catalog().Retentions
 	defer task.Pause()
 	// Merges wait, so as not to write a day again for each step.
-	flattened, failures := s.flatten(ctx, task, r)
+	flattened, failures := mg.flatten(ctx, task, r)
 	if flattened {
 		return true, failures
 	}
-	room := sync.OnceValue(func() int64 { return s.roomOf(r.Range) })
-	merged, err := s.leaveAbandoned(ctx, task, r, room)
+	room := sync.OnceValue(func() int64 { return mg.roomOf(r.Range) })
+	merged, err := mg.leaveAbandoned(ctx, task, r, room)
 	failures = errors.Join(failures, err)
-	steps, err := r.data.NextMerges(room, s.unusedThrough(), func(table catalog.TableID) time.Duration { return retentions[table].Period })
+	steps, err := r.data.NextMerges(room, mg.unusedThrough(), func(table catalog.TableID) time.Duration { return retentions[table].Period })
 	failures = errors.Join(failures, err)
 	for _, next := range steps {
-		err := s.takeStep(ctx, task, r, next)
+		err := mg.takeStep(ctx, task, r, next)
 		merged, failures = merged || err == nil, errors.Join(failures, err)
 	}
 	return merged, failures
 }
 
 // roomOf returns how many more bytes all of a range's members can take, but for others that are down or full, and so get no new file.
-func (s *Service) roomOf(r *topology.Range) int64 {
-	room := s.config.Room()
-	for _, m := range s.config.Members() {
+func (mg *merger) roomOf(r *topology.Range) int64 {
+	room := mg.config.Room()
+	for _, m := range mg.config.Members() {
 		if _, isMember := r.ReplicaOn(m.ID); isMember && m.IsUp() && !m.DiskFull && m.Room.Measured {
 			room = min(room, m.Room.Bytes)
 		}
@@ -63,8 +73,8 @@ func (s *Service) roomOf(r *topology.Range) int64 {
 
 // awaitPurgeable returns once the replica has applied every command up to a stamp, below which no snapshot is needed.
 // A leader that is behind would otherwise mark a segment as free of readings that it has.
-func (s *Service) awaitPurgeable(ctx context.Context, task *cpu.Task, r led, unused topology.Stamp) error {
-	switch local := s.replicas.Host.LookupID(r.ID); {
+func (mg *merger) awaitPurgeable(ctx context.Context, task *cpu.Task, r led, unused topology.Stamp) error {
+	switch local := mg.replicas.Host.LookupID(r.ID); {
 	case local == nil || local.Data != r.data:
 		return errNoEffect
 	case local.Closed() >= unused:
@@ -72,15 +82,15 @@ func (s *Service) awaitPurgeable(ctx context.Context, task *cpu.Task, r led, unu
 	}
 	// A range that nobody reads seldom closes, but stamps never fall along its log.
 	task.Pause()
-	return s.propose(ctx, r.ID, unused, &command.Sealing{Kind: command.Replace, Span: r.Span})
+	return mg.propose(ctx, r.ID, unused, &command.Sealing{Kind: command.Replace, Span: r.Span})
 }
 
-func (s *Service) takeStep(ctx context.Context, task *cpu.Task, r led, next sealed.Merge) error {
-	purged := s.unusedThrough()
-	if err := s.awaitPurgeable(ctx, task, r, purged); err != nil {
+func (mg *merger) takeStep(ctx context.Context, task *cpu.Task, r led, next sealed.Merge) error {
+	purged := mg.unusedThrough()
+	if err := mg.awaitPurgeable(ctx, task, r, purged); err != nil {
 		return err
 	}
-	output := &output{Service: s, task: task}
+	output := &output{env: mg.env, task: task}
 	for _, e := range next.Inputs {
 		output.bytes += e.Bytes
 	}
@@ -89,7 +99,7 @@ func (s *Service) takeStep(ctx context.Context, task *cpu.Task, r led, next seal
 	if task.Pause(); err != nil {
 		return err
 	}
-	return s.proposeNow(ctx, r, replace)
+	return mg.placer.proposeNow(ctx, r, replace)
 }
 
 // Every range's day ends at once, and merging those takes a node minutes. So after briefStep of work, a step takes only a part
@@ -113,30 +123,22 @@ func (s *restingStep) TurnEnded(time.Duration) error {
 }
 
 // flatten moves what it can from further layers to layer 0, and reports whether that was anything.
-func (s *Service) flatten(ctx context.Context, task *cpu.Task, r led) (moved bool, failures error) {
-	age := s.config.Tuning.FlattenAge.Microseconds()
-	if age == 0 || s.unusedThrough() == 0 {
+func (mg *merger) flatten(ctx context.Context, task *cpu.Task, r led) (moved bool, failures error) {
+	age := mg.config.Tuning.FlattenAge.Microseconds()
+	if age == 0 || mg.unusedThrough() == 0 {
 		return false, nil
 	}
-	for _, step := range r.data.NextFlattens((s.Now() - age) / (age / 2) * (age / 2)) {
-		unused := r.data.FlattenStamp(step, s.unusedThrough())
-		if err := s.awaitPurgeable(ctx, task, r, unused); err != nil {
+	for _, step := range r.data.NextFlattens((mg.Now() - age) / (age / 2) * (age / 2)) {
+		unused := r.data.FlattenStamp(step, mg.unusedThrough())
+		if err := mg.awaitPurgeable(ctx, task, r, unused); err != nil {
 			return moved, errors.Join(failures, err)
 		}
-		c, err := r.data.WriteFlattened(task, step, unused, &output{Service: s, task: task, bytes: step.Bytes})
+		c, err := r.data.WriteFlattened(task, step, unused, &output{env: mg.env, task: task, bytes: step.Bytes})
 		if task.Pause(); c != nil && err == nil {
-			err = s.proposeNow(ctx, r, c)
+			err = mg.placer.proposeNow(ctx, r, c)
 			moved = moved || err == nil
 		}
 		failures = errors.Join(failures, err)
 	}
 	return moved, failures
-}
-
-func (s *Service) proposeNow(ctx context.Context, r led, replace *command.Sealing) error {
-	stamp, err := s.replicas.Stamp(ctx)
-	if err != nil {
-		return err
-	}
-	return s.name(ctx, r, stamp, replace)
 }

@@ -20,8 +20,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// leadIdleRange returns the Service of a lone node, and a range that it leads and nobody uses.
-func leadIdleRange(t *testing.T, stamps *clocktest.Clock) (*Service, led) {
+// leadIdleRange returns the merger of a lone node, and a range that it leads and nobody uses.
+func leadIdleRange(t *testing.T, stamps *clocktest.Clock) (*merger, led) {
 	disk, log, loop := vfs.NewMem(), slog.New(slog.DiscardHandler), replica.NewLoop()
 	store, err := storage.Open(storage.Options{FS: disk, Dir: "/data", Logger: log, Segments: holders{ctx: t.Context()}})
 	if err != nil {
@@ -36,7 +36,8 @@ func leadIdleRange(t *testing.T, stamps *clocktest.Clock) (*Service, led) {
 		loop.Close()
 		_ = store.Close()
 	})
-	s := &Service{config: Config{Node: 1}, replicas: Replicas{Host: host}}
+	en := &env{config: Config{Node: 1}, replicas: Replicas{Host: host}}
+	s := &merger{env: en, placer: &placer{env: en}}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	for wait.Sleep(ctx, time.Millisecond) {

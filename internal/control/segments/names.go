@@ -44,13 +44,13 @@ func (n naming) entries() []sealed.Entry { return sealed.ReadEntries(new(wire.Ne
 func (n naming) placement() Placement { return Placement{votersOf(&n.Range), filesOnDisk(n.entries())} }
 
 // serveNames answers for the ranges that the node leads, or holds with no leader.
-func (s *Service) serveNames(ctx context.Context, _ struct{}) (all []naming, _ error) {
-	if s.replicas.Host == nil {
+func (en *env) serveNames(ctx context.Context, _ struct{}) (all []naming, _ error) {
+	if en.replicas.Host == nil {
 		return nil, nil
 	}
-	status, err := s.replicas.Host.Status(ctx)
+	status, err := en.replicas.Host.Status(ctx)
 	for _, r := range status.Ranges {
-		if leader, _ := find(s.knownMembers(), r.Leader); !r.Lost && (r.Leader == s.config.Node || !leader.Up) {
+		if leader, _ := find(en.knownMembers(), r.Leader); !r.Lost && (r.Leader == en.config.Node || !leader.Up) {
 			current := r.Range.HasMajority(func(node topology.NodeID) bool {
 				return slices.ContainsFunc(r.Members, func(m replica.MemberStatus) bool { return m.Node == node && m.Live })
 			})
@@ -61,21 +61,21 @@ func (s *Service) serveNames(ctx context.Context, _ struct{}) (all []naming, _ e
 }
 
 // gatherNames is askNames that outwaits a split or an election.
-func (s *Service) gatherNames(ctx context.Context) ([]naming, keyspace.Runs) {
+func (en *env) gatherNames(ctx context.Context) ([]naming, keyspace.Runs) {
 	const patience, pause = time.Second, 100 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, deadline.GiveUpAfter)
 	defer cancel()
 	for began := time.Now(); ; {
-		if all, unknown := s.askNames(ctx); len(unknown) == 0 || time.Since(began) > patience || !wait.Sleep(ctx, pause) {
+		if all, unknown := en.askNames(ctx); len(unknown) == 0 || time.Since(began) > patience || !wait.Sleep(ctx, pause) {
 			return all, unknown
 		}
 	}
 }
 
 // askNames returns what the ranges name, and the devices for which no leader has answered.
-func (s *Service) askNames(ctx context.Context) (all []naming, unknown keyspace.Runs) {
+func (en *env) askNames(ctx context.Context) (all []naming, unknown keyspace.Runs) {
 	unknown = keyspace.Runs{keys.Prefix()}
-	gather(ctx, s, s.noteMembers(), kindNames, func(_ topology.NodeID, n naming) { all = append(all, n) })
+	gather(ctx, en, en.noteMembers(), kindNames, func(_ topology.NodeID, n naming) { all = append(all, n) })
 	for _, n := range all {
 		if n.Current && n.Range.ID != topology.MetaRange {
 			unknown = unknown.Intersect(keyspace.Runs{{End: n.Range.Span.Start}, {Start: n.Range.Span.End, End: keys.Max}})

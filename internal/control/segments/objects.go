@@ -40,8 +40,8 @@ func (f *Findings) noteMoves(last *Findings) {
 }
 
 // spareUnconfirmed takes back a census's orders to delete the copies whose objects may be lost.
-func (s *Service) spareUnconfirmed(f *Findings) {
-	spared, confirmed := map[segment.ID]bool{}, s.confirmed.Load()
+func (cs *census) spareUnconfirmed(f *Findings) {
+	spared, confirmed := map[segment.ID]bool{}, cs.confirmed.Load()
 	for ref := range f.twins {
 		if confirmed == nil || !(*confirmed)[ref] {
 			spared[ref.ID], f.Settled = true, false
@@ -53,29 +53,29 @@ func (s *Service) spareUnconfirmed(f *Findings) {
 }
 
 // confirmObjects follows the node's censuses until ctx ends. It may wait for a bucket, which they must not.
-func (s *Service) confirmObjects(ctx context.Context) {
+func (ar *archiver) confirmObjects(ctx context.Context) {
 	var last *Findings
-	for wait.Tick(ctx, s.config.Tuning.Step) {
-		if found := s.findings.Load(); found == nil || len(found.twins) == 0 {
-			s.confirmed.Store(nil)
+	for wait.Tick(ctx, ar.config.Tuning.Step) {
+		if found := ar.census.findings.Load(); found == nil || len(found.twins) == 0 {
+			ar.census.confirmed.Store(nil)
 			last = nil
 		} else if found != last {
-			s.confirmed.Store(new(s.confirmAll(ctx, found)))
+			ar.census.confirmed.Store(new(ar.confirmAll(ctx, found)))
 			last = found
 		}
 	}
 }
 
-func (s *Service) confirmAll(ctx context.Context, found *Findings) map[segment.Ref]bool {
+func (ar *archiver) confirmAll(ctx context.Context, found *Findings) map[segment.Ref]bool {
 	const atOnce = 8
 	var mu sync.Mutex
 	var asking errgroup.Group
 	asking.SetLimit(atOnce)
-	confirmed, earlier, spoiled := map[segment.Ref]bool{}, s.confirmed.Load(), s.gatherSpoiled(ctx)
+	confirmed, earlier, spoiled := map[segment.Ref]bool{}, ar.census.confirmed.Load(), ar.gatherSpoiled(ctx)
 	for ref := range found.twins {
 		asking.Go(func() (err error) {
 			if earlier == nil || !(*earlier)[ref] || spoiled[ref] {
-				err = s.confirm(ctx, ref, found.justMoved[ref] && !spoiled[ref])
+				err = ar.confirm(ctx, ref, found.justMoved[ref] && !spoiled[ref])
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -84,19 +84,19 @@ func (s *Service) confirmAll(ctx context.Context, found *Findings) map[segment.R
 		})
 	}
 	if err := asking.Wait(); err != nil && ctx.Err() == nil {
-		s.config.Log.Warn("history that has moved to the bucket stays on disk too", "error", err)
+		ar.config.Log.Warn("history that has moved to the bucket stays on disk too", "error", err)
 	}
 	return confirmed
 }
 
 // confirm returns nil once the bucket has an object. It reads all of it, unless its upload has just done so.
-func (s *Service) confirm(ctx context.Context, ref segment.Ref, readBack bool) error {
+func (ar *archiver) confirm(ctx context.Context, ref segment.Ref, readBack bool) error {
 	if readBack {
-		if err := s.archive.CheckEnd(ref); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, segment.ErrDamaged) {
+		if err := ar.archive.CheckEnd(ref); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, segment.ErrDamaged) {
 			return err
 		}
 	}
 	onDisk := ref
 	onDisk.Bin = 0
-	return s.upload(ctx, onDisk, ref.Bin)
+	return ar.upload(ctx, onDisk, ref.Bin)
 }

@@ -10,17 +10,26 @@ import (
 	"time"
 
 	"shoal/internal/network/transport"
+	"shoal/internal/storage/archive"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
+// reader gives the bytes of a segment: from the node's disk, the bucket or other nodes.
+type reader struct {
+	*env
+	archive *archive.Archive
+	// likely has the nodes to ask first for each file that has lately been read from others. It may be wrong, and be cleared at any time.
+	likely sync.Map
+}
+
 func framesRequest(ref segment.Ref, offset int64, bytes int) []byte {
 	return wire.AppendUint(wire.AppendInt(ref.Append(nil), offset), bytes)
 }
 
-func (s *Service) serveFrames(_ context.Context, _ topology.NodeID, request []byte) ([]byte, error) {
+func (rd *reader) serveFrames(_ context.Context, _ topology.NodeID, request []byte) ([]byte, error) {
 	in := wire.NewReader(request)
 	ref, offset, bytes := segment.ReadRef(&in), in.Int(), in.Uint()
 	if in.Err() != nil || bytes > transport.MaxPayload/2 {
@@ -32,7 +41,7 @@ func (s *Service) serveFrames(_ context.Context, _ topology.NodeID, request []by
 	} else {
 		frames = make([]byte, bytes)
 	}
-	return frames, s.config.Folder.ReadFrames(ref, frames, offset)
+	return frames, rd.config.Folder.ReadFrames(ref, frames, offset)
 }
 
 // piece is what copying a file asks for at once.
@@ -114,9 +123,9 @@ func (h holders) readPiece(ref segment.Ref, frames []byte, offset int64) error {
 }
 
 // upFirst returns the other nodes among some, starting at a place of its own, and with those that are down last.
-func (s *Service) upFirst(nodes []topology.NodeID, choice uint64) []topology.NodeID {
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(id topology.NodeID) bool { return id == s.config.Node })
-	members := s.knownMembers()
+func (en *env) upFirst(nodes []topology.NodeID, choice uint64) []topology.NodeID {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(id topology.NodeID) bool { return id == en.config.Node })
+	members := en.knownMembers()
 	rank := func(id topology.NodeID) uint64 {
 		if m, _ := find(members, id); m.Up {
 			return scramble(choice, uint64(id)) >> 1
@@ -128,20 +137,20 @@ func (s *Service) upFirst(nodes []topology.NodeID, choice uint64) []topology.Nod
 }
 
 // ReadFrames implements segment.Source, for queries and merges.
-func (s *Service) ReadFrames(ref segment.Ref, frames []byte, offset int64) error {
-	err := s.config.Folder.ReadFrames(ref, frames, offset)
+func (rd *reader) ReadFrames(ref segment.Ref, frames []byte, offset int64) error {
+	err := rd.config.Folder.ReadFrames(ref, frames, offset)
 	if err == nil {
 		return nil
 	}
 	if ref.Bin.IsArchive() {
-		if err = s.archive.ReadFrames(ref, frames, offset); err != nil {
-			return fmt.Errorf("node %d cannot read segment %s from the archive: %w", s.config.Node, ref.ID, err)
+		if err = rd.archive.ReadFrames(ref, frames, offset); err != nil {
+			return fmt.Errorf("node %d cannot read segment %s from the archive: %w", rd.config.Node, ref.ID, err)
 		}
 		return nil
 	}
 	var up, down, others []topology.NodeID
-	likely := s.likelyHolders(ref.ID)
-	for _, m := range s.knownMembers() {
+	likely := rd.likelyHolders(ref.ID)
+	for _, m := range rd.knownMembers() {
 		switch own := slices.Contains(likely, m.ID); {
 		case own && m.Up:
 			up = append(up, m.ID)
@@ -154,9 +163,9 @@ func (s *Service) ReadFrames(ref segment.Ref, frames []byte, offset int64) error
 	// A holder that is up may only be overloaded. The range may have moved, or its voters not have the file yet.
 	const hedge, patience, briefly = 30 * time.Millisecond, 5 * time.Second, 500 * time.Millisecond
 	ask := func(nodes []topology.NodeID, patience time.Duration) error {
-		return holders{context.Background(), s.config.Transport, s.upFirst(nodes, uint64(ref.ID[0])), hedge, patience, func(node topology.NodeID) {
+		return holders{context.Background(), rd.config.Transport, rd.upFirst(nodes, uint64(ref.ID[0])), hedge, patience, func(node topology.NodeID) {
 			if !slices.Contains(likely, node) {
-				s.likely.Store(ref.ID, []topology.NodeID{node})
+				rd.likely.Store(ref.ID, []topology.NodeID{node})
 			}
 		}}.ReadFrames(ref, frames, offset)
 	}
@@ -170,21 +179,21 @@ func (s *Service) ReadFrames(ref segment.Ref, frames []byte, offset int64) error
 }
 
 // likelyHolders returns the node that last gave a file, or the voters of a range here that names it. A backup reads through nodes that know neither.
-func (s *Service) likelyHolders(id segment.ID) (nodes []topology.NodeID) {
-	if known, found := s.likely.Load(id); found {
+func (rd *reader) likelyHolders(id segment.ID) (nodes []topology.NodeID) {
+	if known, found := rd.likely.Load(id); found {
 		return known.([]topology.NodeID)
 	}
-	if s.serving.Load() && s.replicas.Readable != nil {
-		if r := namer(s.replicas.Readable(keyspace.Everything, nil), id); r != nil {
+	if rd.serving.Load() && rd.replicas.Readable != nil {
+		if r := namer(rd.replicas.Readable(keyspace.Everything, nil), id); r != nil {
 			nodes = votersOf(r)
 		}
 	}
-	s.likely.Store(id, nodes)
+	rd.likely.Store(id, nodes)
 	return nodes
 }
 
 // Holds implements segment.Remote.
-func (s *Service) Holds(id segment.ID) bool {
-	held, found := s.config.Folder.Find(id)
+func (rd *reader) Holds(id segment.ID) bool {
+	held, found := rd.config.Folder.Find(id)
 	return found && !held.Damaged
 }

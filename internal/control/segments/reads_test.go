@@ -9,7 +9,7 @@ import (
 
 func TestARepairSpreadsOverAllSourcesThatAreUp(t *testing.T) {
 	const files, sources, down = 1000, 6, 6
-	s, random := &Service{config: Config{Node: 9}}, rand.NewChaCha8([32]byte{})
+	s, random := newRepairer(&env{config: Config{Node: 9}}), rand.NewChaCha8([32]byte{})
 	var members []Member
 	for id := range topology.NodeID(sources) {
 		members = append(members, Member{Node: topology.Node{ID: id + 1}, Up: id+1 != down})

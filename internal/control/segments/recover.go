@@ -18,12 +18,12 @@ import (
 // This file has a node's own steps in an operator's recovery.
 
 // Held returns the node's copies, each with the offsets of its frames that cannot be read. It reads only those that are known to have some.
-func (s *Service) Held() (map[segment.ID][]int64, error) {
+func (hd *holder) Held() (map[segment.ID][]int64, error) {
 	held := map[segment.ID][]int64{}
-	for _, c := range s.config.Folder.List() {
+	for _, c := range hd.config.Folder.List() {
 		var err error
 		if held[c.ID] = nil; c.Damaged {
-			if held[c.ID], err = s.config.Folder.DamagedFrames(c.Ref); err != nil {
+			if held[c.ID], err = hd.config.Folder.DamagedFrames(c.Ref); err != nil {
 				return nil, err
 			}
 		}
@@ -33,13 +33,13 @@ func (s *Service) Held() (map[segment.ID][]int64, error) {
 
 // MissingFromArchives returns those of some entries that their buckets say they do not have, or that a read has found damaged
 // and still are. It goes on past a bucket that does not answer, which lacks none, and names that in unheard.
-func (s *Service) MissingFromArchives(ctx context.Context, entries []sealed.Entry) (missing []sealed.Entry, unheard error) {
-	suspects := s.gatherSpoiled(ctx)
+func (ar *archiver) MissingFromArchives(ctx context.Context, entries []sealed.Entry) (missing []sealed.Entry, unheard error) {
+	suspects := ar.gatherSpoiled(ctx)
 	listed := map[segment.Bin]map[segment.ID]int64{}
 	for _, e := range entries {
 		if _, asked := listed[e.Bin]; !asked && e.Bin.IsArchive() {
 			brief, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(len(entries))*time.Millisecond)
-			found, err := s.archive.List(brief, e.Bin)
+			found, err := ar.archive.List(brief, e.Bin)
 			listed[e.Bin], unheard = found.Sizes, cmp.Or(unheard, err)
 			cancel()
 		}
@@ -48,7 +48,7 @@ func (s *Service) MissingFromArchives(ctx context.Context, entries []sealed.Entr
 		case sizes[e.ID] != e.Bytes:
 			missing = append(missing, e)
 		case suspects[e.Ref]:
-			if err := s.archive.Recheck(ctx, e.Ref); errors.Is(err, segment.ErrDamaged) {
+			if err := ar.archive.Recheck(ctx, e.Ref); errors.Is(err, segment.ErrDamaged) {
 				missing = append(missing, e)
 			} else {
 				unheard = cmp.Or(unheard, err)
@@ -60,18 +60,18 @@ func (s *Service) MissingFromArchives(ctx context.Context, entries []sealed.Entr
 
 // FindInArchives returns the archive that has each of some lost entries' files, if one does. A revived replica may have missed their move.
 // It fails if the cluster's present bucket may have some, and does not answer.
-func (s *Service) FindInArchives(ctx context.Context, lost []sealed.Entry) (map[segment.Ref]segment.Bin, error) {
-	c := s.config.Meta.Catalog()
+func (ar *archiver) FindInArchives(ctx context.Context, lost []sealed.Entry) (map[segment.Ref]segment.Bin, error) {
+	c := ar.config.Meta.Catalog()
 	if !slices.ContainsFunc(lost, func(e sealed.Entry) bool {
 		_, archived := c.ArchiveKeeps[keyspace.LayerOwner(e.Table)]
 		return archived || e.Bin.IsArchive()
 	}) {
 		return nil, nil
 	}
-	found, spoiled := map[segment.Ref]segment.Bin{}, s.gatherSpoiled(ctx)
+	found, spoiled := map[segment.Ref]segment.Bin{}, ar.gatherSpoiled(ctx)
 	for i, a := range c.Archives {
 		brief, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(len(lost))*time.Millisecond)
-		listed, err := s.archive.List(brief, segment.ArchiveBin(i))
+		listed, err := ar.archive.List(brief, segment.ArchiveBin(i))
 		cancel()
 		if err != nil && a.Address == c.Settings.Archive {
 			return nil, fmt.Errorf("the bucket may have some history that seems lost; if it is gone, reset shoal.archive: %w", err)
@@ -93,13 +93,13 @@ type Revival struct {
 }
 
 // SetAside saves from any census the copies that some revivals leave unnamed. They may have readings that nothing else has.
-func (s *Service) SetAside(revivals []Revival) (some bool, err error) {
-	for _, c := range s.copies(time.Hour) {
-		s.mu.Lock()
-		_, unnamed := s.unnamedSince[c.ID]
-		s.mu.Unlock()
+func (hd *holder) SetAside(revivals []Revival) (some bool, err error) {
+	for _, c := range hd.copies(time.Hour) {
+		hd.mu.Lock()
+		_, unnamed := hd.unnamedSince[c.ID]
+		hd.mu.Unlock()
 		if !unnamed && slices.ContainsFunc(revivals, func(r Revival) bool { return r.Span.Overlaps(c.Span) && !r.Named[c.ID] }) {
-			some, err = true, errors.Join(err, s.config.Folder.SetAside(c.ID))
+			some, err = true, errors.Join(err, hd.config.Folder.SetAside(c.ID))
 		}
 	}
 	return some, err

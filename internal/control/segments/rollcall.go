@@ -20,26 +20,13 @@ type rollCall struct {
 	answered map[topology.NodeID]bool
 }
 
-// serveHolds returns those of some files that the node has sound.
-func (s *Service) serveHolds(_ context.Context, files []segment.File) (held []segment.ID, _ error) {
-	for _, file := range files {
-		if s.hasSound(file.Ref) {
-			held = append(held, file.ID)
-		}
-	}
-	if len(held) < len(files) {
-		signal(s.behind)
-	}
-	return held, s.checkDisk()
-}
-
-func (s *Service) hasSound(ref segment.Ref) bool {
-	held, found := s.config.Folder.Find(ref.ID)
+func (en *env) hasSound(ref segment.Ref) bool {
+	held, found := en.config.Folder.Find(ref.ID)
 	return found && !held.Damaged && held.Bytes == ref.Bytes
 }
 
 // callRoll asks those of some nodes that are up.
-func (s *Service) callRoll(ctx context.Context, members []Member, files []segment.File) rollCall {
+func (en *env) callRoll(ctx context.Context, members []Member, files []segment.File) rollCall {
 	roll := rollCall{map[segment.ID][]topology.NodeID{}, map[topology.NodeID]bool{}}
 	for _, file := range files {
 		roll.holders[file.ID] = nil
@@ -48,7 +35,7 @@ func (s *Service) callRoll(ctx context.Context, members []Member, files []segmen
 	eachUp(ctx, members, func(ctx context.Context, node topology.NodeID) {
 		ctx, cancel := context.WithTimeout(ctx, quickCall)
 		defer cancel()
-		held, err := transport.CallValue[[]segment.ID](ctx, s.config.Transport, node, kindHolds, files)
+		held, err := transport.CallValue[[]segment.ID](ctx, en.config.Transport, node, kindHolds, files)
 		mu.Lock()
 		defer mu.Unlock()
 		roll.answered[node] = err == nil
@@ -62,10 +49,10 @@ func (s *Service) callRoll(ctx context.Context, members []Member, files []segmen
 }
 
 // locate asks some likely nodes, and all if those lack a file.
-func (s *Service) locate(ctx context.Context, likely []Member, files []segment.File) rollCall {
-	roll := s.callRoll(ctx, likely, files)
+func (en *env) locate(ctx context.Context, likely []Member, files []segment.File) rollCall {
+	roll := en.callRoll(ctx, likely, files)
 	if slices.ContainsFunc(files, func(f segment.File) bool { return roll.holders[f.ID] == nil }) {
-		return s.callRoll(ctx, s.knownMembers(), files)
+		return en.callRoll(ctx, en.knownMembers(), files)
 	}
 	return roll
 }
@@ -89,21 +76,21 @@ const rollLife = time.Second
 // HasHistory implements replica.Config.HasHistory. It answers from a recent roll call, and starts the next.
 //
 // A file that a majority lacks, and no member has, holds nothing up: no change can make it less safe.
-func (s *Service) HasHistory(r *topology.Range, data statemachine.Range, node topology.NodeID) bool {
+func (pl *placer) HasHistory(r *topology.Range, data statemachine.Range, node topology.NodeID) bool {
 	files := filesOnDisk(entriesOf(data))
 	if len(files) == 0 {
 		return true
 	}
-	s.rolls.mu.Lock()
-	defer s.rolls.mu.Unlock()
-	roll := s.rolls.all[r.ID]
+	pl.rolls.mu.Lock()
+	defer pl.rolls.mu.Unlock()
+	roll := pl.rolls.all[r.ID]
 	if roll == nil || roll.generation != r.Generation {
 		roll = &rangeRoll{generation: r.Generation}
-		s.rolls.all[r.ID] = roll
+		pl.rolls.all[r.ID] = roll
 	}
 	if !roll.calling && time.Now().After(roll.renew) {
 		roll.calling = true
-		go s.renewRoll(roll, r, files)
+		go pl.renewRoll(roll, r, files)
 	}
 	heard := r.HasMajority(func(voter topology.NodeID) bool { return roll.answered[voter] })
 	return time.Since(roll.renew) < rollLife && !slices.ContainsFunc(files, func(f segment.File) bool {
@@ -112,11 +99,11 @@ func (s *Service) HasHistory(r *topology.Range, data statemachine.Range, node to
 	})
 }
 
-func (s *Service) renewRoll(roll *rangeRoll, r *topology.Range, files []segment.File) {
+func (pl *placer) renewRoll(roll *rangeRoll, r *topology.Range, files []segment.File) {
 	const pausePerFile = 100 * time.Microsecond
-	called := s.callRoll(context.Background(), s.membersOf(r), files)
-	s.rolls.mu.Lock()
-	defer s.rolls.mu.Unlock()
+	called := pl.callRoll(context.Background(), pl.membersOf(r), files)
+	pl.rolls.mu.Lock()
+	defer pl.rolls.mu.Unlock()
 	roll.rollCall, roll.calling, roll.renew = called, false, time.Now().Add(time.Duration(len(files))*pausePerFile)
 }
 

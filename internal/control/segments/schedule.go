@@ -56,19 +56,16 @@ type Backlog struct {
 }
 
 // Backlog returns the last that was measured.
-func (s *Service) Backlog() *Backlog { return s.backlog.Load() }
+func (sl *sealer) Backlog() *Backlog { return sl.backlog.Load() }
 
 // Behind implements serve.Sealer.
-func (s *Service) Behind(id topology.RangeID) bool { return slices.Contains(s.Backlog().Behind, id) }
-
-// Now implements serve.Sealer.
-func (s *Service) Now() int64 { return s.config.Meta.Now() }
+func (sl *sealer) Behind(id topology.RangeID) bool { return slices.Contains(sl.Backlog().Behind, id) }
 
 // schedule belongs to sealRanges.
 type schedule map[topology.RangeID]*progress
 
 // sealRanges seals the led ranges as they come due, the fullest first, until ctx ends.
-func (s *Service) sealRanges(ctx context.Context) {
+func (sl *sealer) sealRanges(ctx context.Context) {
 	// Steps are hurry times as short while there is a backlog. Pauses after failures double, up to 1<<mostDoublings of those.
 	const hurry, mostDoublings = 10, 7
 	// After a bulk load all ranges are due at once. So a job that is not urgent waits for the others, unless they take over usualSteps.
@@ -77,7 +74,7 @@ func (s *Service) sealRanges(ctx context.Context) {
 		*progress
 		err error
 	}
-	all, free, step := schedule{}, max(2, cpu.Cores()/2), s.config.Tuning.Step
+	all, free, step := schedule{}, max(2, cpu.Cores()/2), sl.config.Tuning.Step
 	ended := make(chan ending, free)
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -97,13 +94,13 @@ func (s *Service) sealRanges(ctx context.Context) {
 			}
 		case <-time.After(wait.UntilTick(pause)):
 		}
-		s.measure(all)
-		backlog := all.backlog(s.config.Memory.Share(overduePercent, maxOverdueBytes))
-		s.backlog.Store(backlog)
+		sl.measure(all)
+		backlog := all.backlog(sl.config.Memory.Share(overduePercent, maxOverdueBytes))
+		sl.backlog.Store(backlog)
 		if pause = step; backlog.Overdue > backlog.Limit/64 {
 			pause /= hurry
 		}
-		for _, job := range s.dueJobs(all, backlog) {
+		for _, job := range sl.dueJobs(all, backlog) {
 			if free == 0 || !job.urgent && all.hasJobSince(time.Now().Add(-usualSteps*step)) {
 				continue
 			}
@@ -112,12 +109,12 @@ func (s *Service) sealRanges(ctx context.Context) {
 			running.Go(func() {
 				var err error
 				if job.span.Empty() {
-					s.uncut(ctx, job.led)
+					sl.uncut(ctx, job.led)
 					err = errNoEffect
 				} else {
-					err = s.seal(ctx, job)
+					err = sl.seal(ctx, job)
 				}
-				s.note(ctx, "sealing", job.ID, err)
+				sl.note(ctx, "sealing", job.ID, err)
 				ended <- ending{p, err}
 			})
 		}
@@ -134,9 +131,9 @@ func (all schedule) hasJobSince(since time.Time) bool {
 }
 
 // measure brings a schedule up to date with the node's replicas.
-func (s *Service) measure(all schedule) {
+func (sl *sealer) measure(all schedule) {
 	seen := map[topology.RangeID]bool{}
-	for _, local := range s.replicas.Host.Overlapping(keyspace.Everything, nil) {
+	for _, local := range sl.replicas.Host.Overlapping(keyspace.Everything, nil) {
 		data, ok := local.Data.(*storage.Range)
 		if !ok {
 			continue
@@ -144,7 +141,7 @@ func (s *Service) measure(all schedule) {
 		p := cmp.Or(all[local.Range.ID], &progress{since: time.Now()})
 		all[local.Range.ID], seen[local.Range.ID] = p, true
 		before := p.total.Bytes
-		p.led, p.leads, p.total, p.most = led{local.Range, data}, local.Leader() == s.config.Node, series.Unsealed{}, series.Unsealed{}
+		p.led, p.leads, p.total, p.most = led{local.Range, data}, local.Leader() == sl.config.Node, series.Unsealed{}, series.Unsealed{}
 		for _, span := range data.Sealed().Copy().Spans {
 			own := data.Unsealed(span)
 			if p.total.Add(own); cmp.Or(cmp.Compare(own.Overdue, p.most.Overdue), cmp.Compare(own.Bytes, p.most.Bytes)) > 0 {
@@ -176,13 +173,13 @@ func (all schedule) backlog(limit int64) *Backlog {
 }
 
 // dueJobs returns the fullest first.
-func (s *Service) dueJobs(all schedule, backlog *Backlog) (due []sealJob) {
+func (sl *sealer) dueJobs(all schedule, backlog *Backlog) (due []sealJob) {
 	for _, p := range all {
 		if !p.leads || p.running || time.Now().Before(p.retry) {
 			continue
 		}
-		age, urgent := s.config.Tuning.sealAge(p.ID, p.total, backlog, len(all))
-		switch span, bytes := p.data.NextToMigrate(s.config.Tuning.SealBytes); {
+		age, urgent := sl.config.Tuning.sealAge(p.ID, p.total, backlog, len(all))
+		switch span, bytes := p.data.NextToMigrate(sl.config.Tuning.SealBytes); {
 		case p.total.Bytes > 0 && time.Since(p.since) >= age:
 			due = append(due, sealJob{p.led, p.fullest, p.most.Bytes, urgent})
 		case !span.Empty() && !storage.IsHoled(p.data):

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/clock"
@@ -20,86 +21,88 @@ import (
 	"shoal/internal/values/topology"
 )
 
-func (s *Service) note(ctx context.Context, what string, id topology.RangeID, err error) {
-	if err != nil && ctx.Err() == nil && !errors.Is(err, errNoEffect) && !errors.Is(err, storage.ErrRetired) {
-		s.config.Log.Info(what+" is put off", "range", id, "error", err)
-	}
+// sealer writes the led ranges' readings to segments, once a majority of their voters agree on them. Its schedule belongs to sealRanges.
+type sealer struct {
+	*env
+	placer *placer
+	// backlog is never nil, and a stored one never changes.
+	backlog atomic.Pointer[Backlog]
+	// mismatches counts the seals that were called off because voters differed.
+	mismatches atomic.Int64
+}
+
+func newSealer(en *env, placer *placer) *sealer {
+	sl := &sealer{env: en, placer: placer}
+	sl.backlog.Store(new(Backlog))
+	return sl
 }
 
 // seal carries out a job. If that fails it gives up the cut, for which replicas would go on keeping stamps and blocks.
-func (s *Service) seal(ctx context.Context, job sealJob) error {
-	err := s.cutAndSeal(ctx, job.led, job.span, job.bytes, job.urgent)
+func (sl *sealer) seal(ctx context.Context, job sealJob) error {
+	err := sl.cutAndSeal(ctx, job.led, job.span, job.bytes, job.urgent)
 	if err != nil {
-		s.uncut(ctx, job.led)
+		sl.uncut(ctx, job.led)
 	}
 	return err
 }
 
-func (s *Service) uncut(ctx context.Context, r led) {
+func (sl *sealer) uncut(ctx context.Context, r led) {
 	if cut := r.data.Sealed().Copy().Cut; !cut.Span.Empty() {
-		_ = s.propose(ctx, r.ID, cut.Stamp, &command.Sealing{Kind: command.Uncut, Span: cut.Span, Stamp: cut.Stamp}) // Whoever leads tries again.
+		_ = sl.propose(ctx, r.ID, cut.Stamp, &command.Sealing{Kind: command.Uncut, Span: cut.Span, Stamp: cut.Stamp}) // Whoever leads tries again.
 	}
 }
 
 // cutAndSeal seals a span that has about some bytes unsealed.
-func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes int64, urgent bool) error {
-	if !r.HasMajority(s.isUp) {
+func (sl *sealer) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes int64, urgent bool) error {
+	if !r.HasMajority(sl.isUp) {
 		return errNoHolders
 	}
 	var terms storage.SealTerms
 	// A span's first seal needs a second cut, at a higher stamp.
 	for floor, tries := topology.Stamp(0), 0; tries == 0 || terms.Cut.Span != span; tries++ {
-		stamp, err := s.replicas.Stamp(ctx)
+		stamp, err := sl.replicas.Stamp(ctx)
 		if err == nil {
-			err = s.propose(ctx, r.ID, max(stamp, floor), &command.Sealing{Kind: command.Cut, Span: span})
+			err = sl.propose(ctx, r.ID, max(stamp, floor), &command.Sealing{Kind: command.Cut, Span: span})
 		}
 		if err != nil {
 			return err
 		}
-		if terms, err = r.sealTerms(s.config.Meta.Catalog()); err != nil && tries > 0 {
+		if terms, err = r.sealTerms(sl.config.Meta.Catalog()); err != nil && tries > 0 {
 			return err
 		}
 		floor = r.data.Sealed().Copy().Cut.Since
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	voters := slices.DeleteFunc(votersOf(r.Range), func(node topology.NodeID) bool { return node == s.config.Node })
+	voters := slices.DeleteFunc(votersOf(r.Range), func(node topology.NodeID) bool { return node == sl.config.Node })
 	votes := make(chan vote, len(voters))
 	for _, node := range voters {
 		go func() {
-			digest, err := transport.CallValue[segment.Digest](ctx, s.config.Transport, node, kindDigest, digestRequest{r.ID, terms, urgent})
+			digest, err := transport.CallValue[segment.Digest](ctx, sl.config.Transport, node, kindDigest, digestRequest{r.ID, terms, urgent})
 			votes <- vote{node, digest, err}
 		}()
 	}
-	task, began := s.task(ctx, urgent), time.Now()
-	output := &output{Service: s, task: task, bytes: bytes}
-	seal, digest, err := r.data.WriteUnsealed(task, terms, s.unusedThrough(), output)
+	task, began := sl.task(ctx, urgent), time.Now()
+	output := &output{env: sl.env, task: task, bytes: bytes}
+	seal, digest, err := r.data.WriteUnsealed(task, terms, sl.unusedThrough(), output)
 	if task.Pause(); err == nil {
 		// A voter that is up gets time to differ, unless writers may soon wait for the seal.
-		patience := s.lifetime(bytes) / 2
+		patience := sl.lifetime(bytes) / 2
 		grace := patience / 4
-		if urgent || !s.allUp(voters) {
-			grace = min(time.Since(began), s.config.Tuning.Step)
+		if urgent || !sl.allUp(voters) {
+			grace = min(time.Since(began), sl.config.Tuning.Step)
 		}
-		err = s.awaitAgreement(ctx, r.ID, digest, votes, (len(voters)+1)/2, patience, grace)
+		err = sl.awaitAgreement(ctx, r.ID, digest, votes, (len(voters)+1)/2, patience, grace)
 	}
 	if err != nil {
 		return err
 	}
-	return s.name(ctx, r, terms.Cut.Stamp, seal)
+	return sl.placer.name(ctx, r, terms.Cut.Stamp, seal)
 }
 
 // sealTerms has voters compare all that a query or a roll-up may still read.
 func (r led) sealTerms(c *catalog.Catalog) (storage.SealTerms, error) {
 	return r.data.SealTerms(c.Deletable)
-}
-
-// task takes what clients leave, unless a backlog is outrunning the seals. It then competes as a user does.
-func (s *Service) task(ctx context.Context, urgent bool) *cpu.Task {
-	if urgent {
-		return s.config.CPU.Start(ctx, "")
-	}
-	return s.config.CPU.Background(ctx)
 }
 
 type vote struct {
@@ -109,15 +112,15 @@ type vote struct {
 }
 
 // awaitAgreement returns nil if enough other voters have found a digest, and none another. The rest then have grace.
-func (s *Service) awaitAgreement(ctx context.Context, id topology.RangeID, own segment.Digest, votes chan vote, lacking int, patience, grace time.Duration) error {
+func (sl *sealer) awaitAgreement(ctx context.Context, id topology.RangeID, own segment.Digest, votes chan vote, lacking int, patience, grace time.Duration) error {
 	failures, limit := error(nil), time.NewTimer(patience)
 	defer limit.Stop()
 	for waiting := cap(votes); waiting > 0; waiting-- {
 		select {
 		case v := <-votes:
 			if v.err == nil && v.digest != own {
-				s.counts.Mismatches.Add(1)
-				s.config.Log.Error("the voters of a range have different readings, so it is not sealed", "range", id, "other", v.node, "own_count", own.Readings, "other_count", v.digest.Readings)
+				sl.mismatches.Add(1)
+				sl.config.Log.Error("the voters of a range have different readings, so it is not sealed", "range", id, "other", v.node, "own_count", own.Readings, "other_count", v.digest.Readings)
 				return errNoEffect
 			}
 			if failures = errors.Join(failures, v.err); v.err == nil {
@@ -143,15 +146,15 @@ type digestRequest struct {
 	Urgent bool
 }
 
-func (s *Service) serveDigest(ctx context.Context, request digestRequest) (segment.Digest, error) {
+func (sl *sealer) serveDigest(ctx context.Context, request digestRequest) (segment.Digest, error) {
 	const pause = 20 * time.Millisecond
-	for start := time.Now(); s.replicas.Host != nil && time.Since(start) < callTimeout; wait.Tick(ctx, pause) {
-		local := s.replicas.Host.LookupID(request.Range)
+	for start := time.Now(); sl.replicas.Host != nil && time.Since(start) < callTimeout; wait.Tick(ctx, pause) {
+		local := sl.replicas.Host.LookupID(request.Range)
 		if local == nil {
 			break
 		}
 		if data, ok := local.Data.(*storage.Range); ok && data.Sealed().Copy().Cut.Stamp >= request.Terms.Cut.Stamp {
-			task := s.task(ctx, request.Urgent)
+			task := sl.task(ctx, request.Urgent)
 			defer task.Pause()
 			return data.DigestUnsealed(task, request.Terms)
 		}
@@ -159,14 +162,9 @@ func (s *Service) serveDigest(ctx context.Context, request digestRequest) (segme
 	return segment.Digest{}, storage.ErrCutAgain
 }
 
-// lifetime is how long the files of a step can be named after they are written. A busy node writes a megabyte a second or more.
-func (s *Service) lifetime(bytes int64) time.Duration {
-	return s.config.Tuning.Lifetime + min(time.Duration(bytes>>20)*time.Second, listingTime/2)
-}
-
 // output is the storage.Output of one step, which writes about some bytes.
 type output struct {
-	*Service
+	*env
 	task  *cpu.Task
 	bytes int64
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // leadRangeWithReadings is leadIdleRange for one that has readings of table 1 at some times, and a cut above them.
-func leadRangeWithReadings(t *testing.T, times ...int64) (*Service, led) {
+func leadRangeWithReadings(t *testing.T, times ...int64) (*merger, led) {
 	s, r := leadIdleRange(t, &clocktest.Clock{Now: wait.Uptime})
 	var readings []backend.Reading
 	for _, at := range times {

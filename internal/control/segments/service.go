@@ -1,30 +1,40 @@
+// Package segments runs a cluster's sealed segments: it has ranges' leaders seal and merge, keeps the files with the ranges' voters,
+// serves their bytes, and finds which copies to delete. journal/segments.md and journal/history-on-voters.md have the reasons.
+//
+// One rule places them: every voter of a range has every file that the range names. A file is named once a majority has it, and a node
+// becomes a voter once it has them all. So history survives just what the log does. What is safe to delete follows from what
+// ranges name and what nodes say that they hold, and never from a timer.
+//
+// A Service is made of these parts:
+//
+//	reader    gives a file's bytes, from any place       reads.go
+//	placer    has files reach voters before they count   voters.go, rollcall.go
+//	uploader  takes a restore's files                    uploads.go
+//	repairer  fetches what the node lacks                repair.go, catchup.go
+//	sealer    turns readings into files                  sealer.go, schedule.go, evictor.go
+//	merger    writes files again                         merger.go, abandoned.go
+//	holder    reports and deletes the node's copies      holder.go, surplus.go, disk.go
+//	census    says what to copy and delete               taking.go, census.go, tally.go
+//	archiver  keeps the bucket                           archiver.go, sweeper.go, signs.go, sites.go, objects.go
 package segments
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/singleflight"
-	"golang.org/x/time/rate"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/gossip"
 	"shoal/internal/control/meta"
 	"shoal/internal/network/transport"
 	"shoal/internal/replication/replica"
-	"shoal/internal/storage"
 	"shoal/internal/storage/archive"
-	"shoal/internal/storage/command"
 	"shoal/internal/storage/segment"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/wait"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -125,70 +135,39 @@ type Replicas struct {
 }
 
 // Service is a node's share in all of it. It is the store's segment.Source. Any goroutine may call it.
+//
+// Each part has its own state and lock, and calls only the parts before it.
 type Service struct {
-	config   Config
-	replicas Replicas
-	listed   atomic.Pointer[[]Member]
-	backlog  atomic.Pointer[Backlog]
-	fence    fence
-	verifier *verifier
-	archive  *archive.Archive
-	// uploadFailure and swept are those of the last round of each.
-	uploadFailure atomic.Pointer[error]
-	swept         atomic.Pointer[swept]
-	// confirmed has the objects that the bucket has given since copies of them were found on nodes. A stored map never changes.
-	confirmed atomic.Pointer[map[segment.Ref]bool]
-	// arriving has an *arriving for each id.
-	arriving sync.Map
-	// limit paces all the node's copying but that of new files.
-	limit *rate.Limiter
-	// copying has a call for each file that it paces.
-	copying singleflight.Group
-	// repairs signals a census's orders, and behind that a replica may lack files.
-	repairs, behind chan struct{}
-	rolls           rangeRolls
-	// likely has the nodes to ask first for each file that has lately been read from others.
-	likely sync.Map
-	// counting is held for a census, and guards when the last one began.
-	counting  sync.Mutex
-	countedAt time.Time
-	// censused holds what the last whole census found, until searchAbandoned takes it.
-	censused atomic.Pointer[censused]
-	// abandoned has the files that the node was last told of. Only mergeRanges uses a map that has been stored.
-	abandoned atomic.Pointer[map[segment.ID]bool]
+	*env
+	*reader
+	*placer
+	*uploader
+	*repairer
+	*sealer
+	*merger
+	*holder
+	*census
+	*archiver
+
+	archive *archive.Archive
 	// repaired says that Ready has seen all repairs end, and counted that its last census had an answer.
 	repaired, counted atomic.Bool
-	// awaitsSites says that only a silent node can tell whether the cluster is a copy.
-	awaitsSites atomic.Bool
-	// reportedBytes is what the node held at its last report.
-	reportedBytes atomic.Int64
-	spareBytes    atomic.Int64
-	// serving says that Serve has been called, and stopped that Shed has.
-	serving, stopped atomic.Bool
-	counts           counts
-	// findings is that of the last census that this node took.
-	findings atomic.Pointer[Findings]
-
-	mu              sync.Mutex
-	toFetch, toMove []Transfer
-	setbacks        map[segment.ID]setback
-	unnamedSince    map[segment.ID]time.Time
-	spans           map[segment.ID]keys.Span
-	// catalog is the last that isFreeing saw, and freedAt when one last gave up readings.
-	catalog *catalog.Catalog
-	freedAt time.Time
-	// through is a stamp that no snapshot in use is below.
-	through topology.Stamp
 }
 
 // New returns a Service that can only read, until Serve is called.
 func New(config Config) *Service {
-	s := &Service{config: config, repairs: make(chan struct{}, 1), behind: make(chan struct{}, 1), setbacks: map[segment.ID]setback{}}
-	s.rolls.all, s.verifier = map[topology.RangeID]*rangeRoll{}, newVerifier(2*config.Tuning.CensusEvery)
-	config.Archive.Address, config.Archive.Room = s.archiveAddress, config.Room
-	s.archive, s.limit = archive.Open(config.Archive), rate.NewLimiter(1, burstBytes)
-	s.backlog.Store(new(Backlog))
-	s.noteMembers()
+	en := &env{config: config}
+	config.Archive.Address, config.Archive.Room = en.archiveAddress, config.Room
+	s := &Service{env: en, archive: archive.Open(config.Archive)}
+	freeing := &freeing{env: en, archive: s.archive}
+	s.reader = &reader{env: en, archive: s.archive}
+	s.placer = &placer{env: en, rolls: rangeRolls{all: map[topology.RangeID]*rangeRoll{}}}
+	s.uploader, s.repairer = &uploader{env: en}, newRepairer(en)
+	s.sealer, s.merger = newSealer(en, s.placer), &merger{env: en, placer: s.placer}
+	s.holder = &holder{env: en, repairer: s.repairer, freeing: freeing, verifier: newVerifier(2 * config.Tuning.CensusEvery)}
+	s.census = &census{env: en, fence: &s.holder.fence, freeing: freeing, files: s.reader}
+	s.archiver = &archiver{env: en, archive: s.archive, files: s.reader, placer: s.placer, merger: s.merger, repairer: s.repairer, census: s.census, freeing: freeing}
+	en.noteMembers()
 	return s
 }
 
@@ -218,7 +197,14 @@ func (s *Service) Serve(replicas Replicas) {
 // Run does the node's part until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.confirmObjects, s.verifyCopies, s.followSites, s.repair, s.catchUp, s.scrub, s.watchDisk, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.searchAbandoned, s.evictIdle, s.uncacheUnnamed, s.followSnapshots} {
+	for _, part := range [...]func(context.Context){
+		s.followSnapshots, s.watchDisk,
+		s.repair, s.catchUp,
+		s.sealRanges, s.evictIdle, s.mergeRanges,
+		s.verifyCopies, s.scrub, s.callCensuses,
+		s.takeCensuses, s.searchAbandoned,
+		s.archiveRanges, s.sweepArchive, s.confirmObjects, s.followSites, s.uncacheUnnamed,
+	} {
 		running.Go(func() { part(ctx) })
 	}
 	for wait.Tick(ctx, s.config.Tuning.Step) {
@@ -232,79 +218,4 @@ func (s *Service) Run(ctx context.Context) {
 		s.dropUpload(id)
 	}
 	running.Wait()
-}
-
-// signal wakes whoever waits on a channel with room for one.
-func signal(to chan struct{}) {
-	select {
-	case to <- struct{}{}:
-	default:
-	}
-}
-
-// followSnapshots keeps through up to date.
-func (s *Service) followSnapshots(ctx context.Context) {
-	for ctx.Err() == nil {
-		stamp, err := s.replicas.Stamp(ctx)
-		for since := time.Now(); time.Since(since) < cmp.Or(s.config.Tuning.KeepRetired, s.replicas.Kept()) && wait.Tick(ctx, s.config.Tuning.Step); {
-		}
-		if err == nil && ctx.Err() == nil {
-			s.mu.Lock()
-			s.through = stamp
-			s.mu.Unlock()
-		}
-	}
-}
-
-func (s *Service) unusedThrough() topology.Stamp {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.through
-}
-
-// led is a range of data that the node leads.
-type led struct {
-	*topology.Range
-	data *storage.Range
-}
-
-func (s *Service) ledRanges(ctx context.Context) (all []led) {
-	if s.replicas.Host == nil {
-		return nil
-	}
-	status, _ := s.replicas.Host.Status(ctx) // A host that has stopped leads nothing.
-	for _, r := range status.Ranges {
-		if data, ok := r.Data.(*storage.Range); ok && r.Leader == s.config.Node {
-			all = append(all, led{r.Range, data})
-		}
-	}
-	return all
-}
-
-// callTimeout bounds a call that moves no file, and quickCall one that is answered from memory.
-const callTimeout, quickCall = 10 * time.Second, 2 * time.Second
-
-var errNoEffect = errors.New("the range has changed meanwhile")
-
-// propose returns nil once the node's own replica has applied a command, with a stamp above floor.
-func (s *Service) propose(ctx context.Context, id topology.RangeID, floor topology.Stamp, c *command.Sealing) error {
-	return s.proposeEncoded(ctx, id, floor, c.Span, c.Encode(nil))
-}
-
-func (s *Service) proposeEncoded(ctx context.Context, id topology.RangeID, floor topology.Stamp, span keys.Span, c []byte) error {
-	return s.write(ctx, replica.Proposal{Range: id, Floor: floor, Command: c, Span: span})
-}
-
-func (s *Service) write(ctx context.Context, p replica.Proposal) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	_, encoded, err := s.replicas.Host.Write(ctx, p)
-	if err != nil {
-		return err
-	}
-	result, err := command.DecodeResult(encoded)
-	if err == nil && result.Status != command.Done {
-		err = errNoEffect
-	}
-	return err
 }

@@ -19,7 +19,7 @@ const quietSweeps = 3
 
 // signer belongs to one sweeper.
 type signer struct {
-	*Service
+	*archiver
 	sign    string
 	takenAt time.Time
 	// alone says that the cluster's earlier signs are gone. Until then it takes no other, or the catalog might forget them.

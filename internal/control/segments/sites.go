@@ -20,20 +20,20 @@ import (
 // If none is, it starts a new place there. Until an operator claims the earlier ones, it deletes in those only what has expired for both.
 
 // serveSite goes by the caller's time, so that all the sites of a cluster that was suspended lapse in one round.
-func (s *Service) serveSite(_ context.Context, now int64) (string, error) {
-	return s.config.Site(now), nil
+func (ar *archiver) serveSite(_ context.Context, now int64) (string, error) {
+	return ar.config.Site(now), nil
 }
 
 // askSites leaves out the nodes that do not answer.
-func (s *Service) askSites(ctx context.Context, nodes []topology.NodeID) map[topology.NodeID]string {
+func (ar *archiver) askSites(ctx context.Context, nodes []topology.NodeID) map[topology.NodeID]string {
 	const patience = 2 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var mu sync.Mutex
-	sites, now := map[topology.NodeID]string{}, s.Now()
-	asked := slices.DeleteFunc(slices.Clone(s.knownMembers()), func(m Member) bool { return !slices.Contains(nodes, m.ID) })
+	sites, now := map[topology.NodeID]string{}, ar.Now()
+	asked := slices.DeleteFunc(slices.Clone(ar.knownMembers()), func(m Member) bool { return !slices.Contains(nodes, m.ID) })
 	eachUp(ctx, asked, func(ctx context.Context, node topology.NodeID) {
-		if site, err := transport.CallValue[string](ctx, s.config.Transport, node, kindSite, now); err == nil {
+		if site, err := transport.CallValue[string](ctx, ar.config.Transport, node, kindSite, now); err == nil {
 			mu.Lock()
 			defer mu.Unlock()
 			sites[node] = site
@@ -43,13 +43,13 @@ func (s *Service) askSites(ctx context.Context, nodes []topology.NodeID) map[top
 }
 
 // isOriginal reports whether the cluster is known to be the one that a catalog's archives belong to.
-func (s *Service) isOriginal(ctx context.Context, c *catalog.Catalog) bool {
-	if s.Now() == 0 {
+func (ar *archiver) isOriginal(ctx context.Context, c *catalog.Catalog) bool {
+	if ar.Now() == 0 {
 		return false
-	} else if site, recorded := c.ArchiveSites[s.config.Node]; recorded && site == s.config.Site(s.Now()) {
+	} else if site, recorded := c.ArchiveSites[ar.config.Node]; recorded && site == ar.config.Site(ar.Now()) {
 		return true
 	}
-	return anyStayed(c.ArchiveSites, s.askSites(ctx, slices.Collect(maps.Keys(c.ArchiveSites))))
+	return anyStayed(c.ArchiveSites, ar.askSites(ctx, slices.Collect(maps.Keys(c.ArchiveSites))))
 }
 
 func anyStayed(recorded, present map[topology.NodeID]string) bool {
@@ -62,11 +62,11 @@ func anyStayed(recorded, present map[topology.NodeID]string) bool {
 }
 
 // followSites is for the meta range's leader. It runs until ctx ends, and must keep up with machines that are restarted in turn.
-func (s *Service) followSites(ctx context.Context) {
-	for wait.Tick(ctx, s.config.Tuning.Step) {
-		if len(s.config.Meta.Catalog().Archives) > 0 && s.Now() != 0 && s.leadsMeta() {
+func (ar *archiver) followSites(ctx context.Context) {
+	for wait.Tick(ctx, ar.config.Tuning.Step) {
+		if len(ar.config.Meta.Catalog().Archives) > 0 && ar.Now() != 0 && ar.leadsMeta() {
 			// After any failure, the next tick tries again.
-			s.awaitsSites.Store(errors.Is(s.tendSites(ctx), errSiteUnknown))
+			ar.awaitsSites.Store(errors.Is(ar.tendSites(ctx), errSiteUnknown))
 		}
 	}
 }
@@ -75,13 +75,13 @@ var errSiteUnknown = errors.New("a node that does not answer may be at its old s
 
 // tendSites records where the voters are now, and how long the original keeps history.
 // While none has stayed, it waits for those that may only be slow to start.
-func (s *Service) tendSites(ctx context.Context) error {
-	c := s.config.Meta.Catalog()
-	voters, recorded := votersOf(s.config.Meta.View().Meta), slices.Collect(maps.Keys(c.ArchiveSites))
-	sites := s.askSites(ctx, slices.Concat(voters, recorded))
+func (ar *archiver) tendSites(ctx context.Context) error {
+	c := ar.config.Meta.Catalog()
+	voters, recorded := votersOf(ar.config.Meta.View().Meta), slices.Collect(maps.Keys(c.ArchiveSites))
+	sites := ar.askSites(ctx, slices.Concat(voters, recorded))
 	original := anyStayed(c.ArchiveSites, sites)
 	for node, site := range c.ArchiveSites {
-		if m, exists := find(s.knownMembers(), node); sites[node] == "" && exists && (!m.Going || m.Awaited) {
+		if m, exists := find(ar.knownMembers(), node); sites[node] == "" && exists && (!m.Going || m.Awaited) {
 			if !original {
 				return errSiteUnknown
 			}
@@ -89,11 +89,11 @@ func (s *Service) tendSites(ctx context.Context) error {
 		}
 	}
 	maps.DeleteFunc(sites, func(node topology.NodeID, _ string) bool { return !slices.Contains(voters, node) })
-	keeps := c.ArchivedPeriods(s.Now())
+	keeps := c.ArchivedPeriods(ar.Now())
 	if maps.Equal(sites, c.ArchiveSites) && maps.Equal(keeps, c.ArchiveKeeps) || len(sites) == 0 {
 		return nil
 	}
-	err := s.config.Meta.ChangeCatalog(ctx, func(next *catalog.Catalog) error {
+	err := ar.config.Meta.ChangeCatalog(ctx, func(next *catalog.Catalog) error {
 		if !maps.Equal(next.ArchiveSites, c.ArchiveSites) || !maps.Equal(next.ArchiveKeeps, c.ArchiveKeeps) {
 			return errNoEffect
 		}
@@ -105,7 +105,7 @@ func (s *Service) tendSites(ctx context.Context) error {
 		return nil
 	})
 	if err == nil && !original && len(recorded) > 0 {
-		s.config.Meta.Record(backend.Event{Kind: "retention", Reason: "all nodes were off, suspended or copied, so the cluster may be a clone, and takes a new place in the bucket"})
+		ar.config.Meta.Record(backend.Event{Kind: "retention", Reason: "all nodes were off, suspended or copied, so the cluster may be a clone, and takes a new place in the bucket"})
 	}
 	return err
 }

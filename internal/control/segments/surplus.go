@@ -16,7 +16,7 @@ import (
 // A node reports a copy as sound until a read meets its damage. So a surplus copy goes only once those that stay have been read through.
 
 // spareUnverified takes back a census's orders to delete the copies that may be the last sound ones.
-func (s *Service) spareUnverified(ctx context.Context, members []Member, f *Findings) {
+func (cs *census) spareUnverified(ctx context.Context, members []Member, f *Findings) {
 	var mu sync.Mutex
 	unverified := maps.Clone(f.reliedOn)
 	eachUp(ctx, members, func(ctx context.Context, node topology.NodeID) {
@@ -24,7 +24,7 @@ func (s *Service) spareUnverified(ctx context.Context, members []Member, f *Find
 		if len(refs) == 0 {
 			return
 		}
-		if left, err := transport.CallValue[[]segment.Ref](ctx, s.config.Transport, node, kindVerify|transport.Bulk, refs); err == nil {
+		if left, err := transport.CallValue[[]segment.Ref](ctx, cs.config.Transport, node, kindVerify|transport.Bulk, refs); err == nil {
 			refs = left
 		}
 		mu.Lock()
@@ -43,18 +43,18 @@ func (s *Service) spareUnverified(ctx context.Context, members []Member, f *Find
 }
 
 // serveVerify returns those of some copies that the node cannot vouch for yet.
-func (s *Service) serveVerify(ctx context.Context, refs []segment.Ref) ([]segment.Ref, error) {
-	left := s.verifier.unverified(ctx, refs)
-	return append(left, slices.DeleteFunc(refs, s.hasSound)...), s.checkDisk()
+func (hd *holder) serveVerify(ctx context.Context, refs []segment.Ref) ([]segment.Ref, error) {
+	left := hd.verifier.unverified(ctx, refs)
+	return append(left, slices.DeleteFunc(refs, hd.hasSound)...), hd.checkDisk()
 }
 
 // verifyCopies reads the copies that censuses have asked about, until ctx ends.
-func (s *Service) verifyCopies(ctx context.Context) {
+func (hd *holder) verifyCopies(ctx context.Context) {
 	pace := func(bytes int) error {
-		s.pace(ctx, bytes)
+		hd.repairer.pace(ctx, bytes)
 		return ctx.Err()
 	}
-	s.verifier.run(ctx, func(ref segment.Ref) error { return s.config.Folder.Scrub(ref, pace) })
+	hd.verifier.run(ctx, func(ref segment.Ref) error { return hd.config.Folder.Scrub(ref, pace) })
 }
 
 // verifier has copies read in the background, as that may take far longer than a census.

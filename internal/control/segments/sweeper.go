@@ -3,7 +3,6 @@ package segments
 import (
 	"cmp"
 	"context"
-	"maps"
 	"time"
 
 	"shoal/internal/storage/segment"
@@ -39,32 +38,32 @@ type listing struct {
 }
 
 // sweepArchive is for the meta range's leader. It runs until ctx ends.
-func (s *Service) sweepArchive(ctx context.Context) {
+func (ar *archiver) sweepArchive(ctx context.Context) {
 	var w *sweeper
 	var last time.Time
 	var objects time.Duration
-	for known := new(catalog.Catalog); wait.Tick(ctx, s.config.Tuning.Step); {
-		c, due := s.config.Meta.Catalog(), s.config.Tuning.CensusEvery
-		if len(c.Archives) == 0 || !s.leadsMeta() {
+	for known := new(catalog.Catalog); wait.Tick(ctx, ar.config.Tuning.Step); {
+		c, due := ar.config.Meta.Catalog(), ar.config.Tuning.CensusEvery
+		if len(c.Archives) == 0 || !ar.leadsMeta() {
 			w = nil
-			s.swept.Store(nil)
+			ar.swept.Store(nil)
 			continue
 		} else if w == nil {
-			w = &sweeper{signer: signer{Service: s}, done: map[segment.Bin]bool{}}
+			w = &sweeper{signer: signer{archiver: ar}, done: map[segment.Bin]bool{}}
 		}
-		if s.awaitsSites.Load() {
+		if ar.awaitsSites.Load() {
 			w.signMeanwhile(ctx, c.Archives)
 		}
-		if found := s.swept.Load(); found == nil || found.failure != nil || s.isFreeing() {
+		if found := ar.swept.Load(); found == nil || found.failure != nil || ar.freeing.isFreeing() {
 			due /= 10
 		}
 		// Each thousand objects take a request to list, which costs money.
-		due = max(due, s.config.Tuning.CensusEvery*objects/50_000)
+		due = max(due, ar.config.Tuning.CensusEvery*objects/50_000)
 		changed := len(c.Archives) != len(known.Archives) || c.ArchivesClaimed != known.ArchivesClaimed
-		if (changed || time.Since(last) >= due) && s.isOriginal(ctx, c) && w.takeSign(ctx) == nil {
+		if (changed || time.Since(last) >= due) && ar.isOriginal(ctx, c) && w.takeSign(ctx) == nil {
 			found := w.sweep(ctx, c.Archives)
-			if before := s.swept.Swap(&found); found.failure != nil && ctx.Err() == nil && (before == nil || before.failure == nil) {
-				s.config.Log.Warn("the bucket of old history cannot be used", "error", found.failure)
+			if before := ar.swept.Swap(&found); found.failure != nil && ctx.Err() == nil && (before == nil || before.failure == nil) {
+				ar.config.Log.Warn("the bucket of old history cannot be used", "error", found.failure)
 			}
 			last, known, objects = time.Now(), c, time.Duration(found.objects)
 		}
@@ -82,12 +81,12 @@ type swept struct {
 }
 
 func (w *sweeper) sweep(ctx context.Context, archives []catalog.Archive) (found swept) {
-	before := w.findings.Load()
+	before := w.census.findings.Load()
 	listings, err := w.list(ctx, archives, before)
-	if err != nil || w.takeCensus(ctx, w.config.Node) != nil {
+	if err != nil || w.census.takeCensus(ctx, w.config.Node) != nil {
 		return swept{failure: err}
 	}
-	after, c := w.findings.Load(), w.config.Meta.Catalog()
+	after, c := w.census.findings.Load(), w.config.Meta.Catalog()
 	// A recovery leaves the archive before any range forgets a file.
 	if before == nil || after == nil || len(c.Archives) != len(archives) {
 		return swept{}
@@ -105,7 +104,7 @@ func (w *sweeper) sweep(ctx context.Context, archives []catalog.Archive) (found 
 		}
 	}
 	earlier, began, grace := w.unnamed, time.Now(), quietSweeps*w.config.Tuning.CensusEvery
-	if !w.isFreeing() {
+	if !w.freeing.isFreeing() {
 		// An object stays longer than a file, as a replica that is behind has no copy of its own.
 		grace = max(grace, 2*w.config.Tuning.KeepUnnamed)
 	}
@@ -187,27 +186,4 @@ func (w *sweeper) signAndList(ctx context.Context, bin segment.Bin, use catalog.
 	}
 	foreign, err := w.clearSigns(ctx, bin, listed.Signs)
 	return listing{listed.Sizes, foreign}, err
-}
-
-// archiveTrouble is what one node knows to be wrong with the bucket.
-type archiveTrouble struct {
-	Missing   []segment.ID
-	Failure   string
-	Unclaimed map[int]int64
-}
-
-func (s *Service) archiveTrouble() (trouble archiveTrouble) {
-	found := cmp.Or(s.swept.Load(), new(swept))
-	if err := cmp.Or(s.archive.Failure(), *cmp.Or(s.uploadFailure.Load(), new(error)), found.failure); err != nil {
-		trouble.Failure = err.Error()
-	}
-	trouble.Missing, trouble.Unclaimed = found.missing, found.unclaimed
-	return trouble
-}
-
-// UnclaimedBytes implements backend.Admin.
-func (s *Service) UnclaimedBytes(ctx context.Context) map[int]int64 {
-	bytes := map[int]int64{}
-	gather(ctx, s, s.knownMembers(), kindTrouble, func(_ topology.NodeID, trouble archiveTrouble) { maps.Copy(bytes, trouble.Unclaimed) })
-	return bytes
 }

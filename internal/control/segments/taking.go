@@ -2,82 +2,53 @@ package segments
 
 import (
 	"context"
+	"errors"
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/clock"
 	"shoal/internal/network/transport"
-	"shoal/internal/storage/command"
+	"shoal/internal/storage/segment"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
 )
 
-// report answers a census.
-func (s *Service) report(ctx context.Context, stamp topology.Stamp) ([]byte, error) {
-	if err := s.checkDisk(); err != nil {
-		return nil, err
-	}
-	if !s.fence.report(stamp) {
-		return nil, errOutdated
-	}
-	report, ranges := Report{Node: s.config.Node, Room: s.config.Room()}, s.ledRanges(ctx)
-	s.reportedBytes.Store(s.Bytes())
-	var fencing sync.WaitGroup
-	var mu sync.Mutex
-	for _, r := range ranges {
-		fencing.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, callTimeout/2)
-			defer cancel()
-			// The command was applied to this data, unless another has taken its place.
-			if s.propose(ctx, r.ID, stamp, &command.Sealing{Kind: command.Replace, Span: r.Span, Stamp: s.unusedThrough()}) != nil {
-				return
-			}
-			state := r.data.Sealed()
-			if local := s.replicas.Host.LookupID(r.ID); local == nil || local.Data != r.data || r.data.Retired() {
-				return
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			report.Spans = append(report.Spans, r.Span)
-			for _, e := range state.Copy().Entries {
-				if e.Retired == 0 {
-					report.Named = append(report.Named, e.File)
-				} else {
-					report.Retired = append(report.Retired, e.File)
-				}
-			}
-		})
-	}
-	fencing.Wait()
-	// The node sees to their files on disk itself.
-	for _, e := range s.entriesOfOtherHistories(ctx) {
-		if e.Bin.IsArchive() {
-			report.Retired = append(report.Retired, e.File)
-		}
-	}
-	// Copies come last, as a file has them by the time that it is named.
-	report.Copies = s.copies(callTimeout / 20)
-	return report.encode(), nil
+// census compares what the ranges name with what the nodes hold, and gives each node its orders. The meta range's leader takes it.
+type census struct {
+	*env
+	// fence is that of the node's own holder, which answers only a stamp that is new to it.
+	fence   *fence
+	freeing *freeing
+	files   segment.Source
+	// counting is held for a census, and guards when the last one began.
+	counting  sync.Mutex
+	countedAt time.Time
+	// findings is that of the last census that this node took, or nil once it no longer leads. A stored one never changes.
+	findings atomic.Pointer[Findings]
+	// censused holds what the last whole census found, until searchAbandoned takes it.
+	censused atomic.Pointer[censused]
+	// confirmed is the archiver's answer to the findings: the objects that the bucket has given since copies of them
+	// were found on nodes. A stored map never changes.
+	confirmed atomic.Pointer[map[segment.Ref]bool]
 }
 
 // takeCensuses is for the meta range's leader. It takes them sooner while anything is changing.
-func (s *Service) takeCensuses(ctx context.Context) {
+func (cs *census) takeCensuses(ctx context.Context) {
 	// Censuses take at most a part in restShare of the time.
 	const hurry, restShare = 30, 10
 	var last time.Time
 	var took time.Duration
 	var known []Member
-	for wait.Tick(ctx, s.config.Tuning.Step) {
-		freeing := s.isFreeing()
-		if !s.leadsMeta() {
-			s.findings.Store(nil)
+	for wait.Tick(ctx, cs.config.Tuning.Step) {
+		freeing := cs.freeing.isFreeing()
+		if !cs.leadsMeta() {
+			cs.findings.Store(nil)
 			continue
 		}
-		members, found, due := s.knownMembers(), s.findings.Load(), s.config.Tuning.CensusEvery
+		members, found, due := cs.knownMembers(), cs.findings.Load(), cs.config.Tuning.CensusEvery
 		pressed := slices.ContainsFunc(members, func(m Member) bool { return m.Up && (m.Going || m.Full) })
 		if found == nil || !found.Settled || isMuch(found.Passing, found.Bytes) || freeing || pressed || !reflect.DeepEqual(members, known) {
 			due = min(due, max(due/hurry, restShare*took))
@@ -86,89 +57,79 @@ func (s *Service) takeCensuses(ctx context.Context) {
 			continue
 		}
 		last, known = time.Now(), members
-		if err := s.takeCensus(ctx, s.config.Node); err != nil && ctx.Err() == nil {
-			s.config.Log.Info("the census of segments is put off", "error", err)
+		if err := cs.takeCensus(ctx, cs.config.Node); err != nil && ctx.Err() == nil {
+			cs.config.Log.Info("the census of segments is put off", "error", err)
 		}
 		took = time.Since(last)
 	}
 }
 
-// callCensuses asks for one when the node's files have grown much since the last, as merges then soon leave many unnamed.
-func (s *Service) callCensuses(ctx context.Context) {
-	s.reportedBytes.Store(s.Bytes())
-	for wait.Tick(ctx, max(s.config.Tuning.Step, s.config.Tuning.CensusEvery/20)) {
-		if bytes := s.Bytes(); isMuch(bytes-s.reportedBytes.Load(), bytes) {
-			_, _ = s.askCensus(ctx, true) // The next tick asks again.
-		}
-	}
-}
-
 // takeCensus returns once one has ended that began after the call. It asks one node even if that counts as down.
-func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
+func (cs *census) takeCensus(ctx context.Context, asker topology.NodeID) error {
 	asked := time.Now()
-	s.counting.Lock()
-	defer s.counting.Unlock()
-	if found := s.findings.Load(); s.countedAt.After(asked) && found != nil && found.Orders[asker] != nil {
+	cs.counting.Lock()
+	defer cs.counting.Unlock()
+	if found := cs.findings.Load(); cs.countedAt.After(asked) && found != nil && found.Orders[asker] != nil {
 		return nil
 	}
-	s.noteMembers()
-	began, members := time.Now(), slices.Clone(s.knownMembers())
+	cs.noteMembers()
+	began, members := time.Now(), slices.Clone(cs.knownMembers())
 	for i := range members {
 		members[i].Up = members[i].Up || members[i].ID == asker
 	}
 	// Nodes answer only a stamp that is new to them, and the clock moves in steps.
-	stamp, err := s.replicas.Stamp(ctx)
-	for err == nil && !s.fence.isNew(stamp) && wait.Sleep(ctx, 4*clock.Tick) {
-		stamp, err = s.replicas.Stamp(ctx)
+	stamp, err := cs.replicas.Stamp(ctx)
+	for err == nil && !cs.fence.isNew(stamp) && wait.Sleep(ctx, 4*clock.Tick) {
+		stamp, err = cs.replicas.Stamp(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	wasRestoring := len(s.config.Meta.Catalog().Restoring) > 0
-	reports := s.gatherReports(ctx, members, stamp)
-	names, unknown := s.askNames(ctx)
+	wasRestoring := len(cs.config.Meta.Catalog().Restoring) > 0
+	reports := cs.gatherReports(ctx, members, stamp)
+	names, unknown := cs.askNames(ctx)
 	for _, n := range names {
 		if n.Current {
 			reports.place(n.placement())
 		}
 	}
-	backups, err := s.findBackups(ctx)
+	backups, err := cs.findBackups(ctx)
 	if err != nil {
 		return err
 	}
-	reports.restoring = wasRestoring || len(s.config.Meta.Catalog().Restoring) > 0
+	reports.restoring = wasRestoring || len(cs.config.Meta.Catalog().Restoring) > 0
 	findings := reports.judge(stamp, members, backups)
 	findings.mayMissHistory = slices.ContainsFunc(members, func(m Member) bool { return findings.Orders[m.ID] == nil }) &&
 		(len(unknown) > 0 || slices.ContainsFunc(names, func(n naming) bool { return n.Leapt }))
-	findings.noteMoves(s.findings.Load())
-	s.spareUnconfirmed(&findings)
-	s.spareUnverified(ctx, members, &findings)
+	findings.noteMoves(cs.findings.Load())
+	cs.spareUnconfirmed(&findings)
+	cs.spareUnverified(ctx, members, &findings)
 	if len(findings.Lost) > 0 {
-		s.config.Log.Error("no node that answers has some segments; reads that need them fail", "count", len(findings.Lost), "first", findings.Lost[0].ID)
+		cs.config.Log.Error("no node that answers has some segments; reads that need them fail", "count", len(findings.Lost), "first", findings.Lost[0].ID)
 	}
 	eachUp(ctx, members, func(ctx context.Context, node topology.NodeID) {
 		if orders := findings.Orders[node]; orders != nil {
 			// The next census gives them again.
-			_, _ = transport.CallValue[struct{}](ctx, s.config.Transport, node, kindOrders|transport.Bulk, ordersRequest{stamp, *orders})
+			_, _ = transport.CallValue[struct{}](ctx, cs.config.Transport, node, kindOrders|transport.Bulk, ordersRequest{stamp, *orders})
 		}
 	})
-	s.findings.Store(&findings)
-	if s.countedAt = began; len(unknown) == 0 {
-		s.censused.Store(&censused{stamp, names, reports})
+	cs.findings.Store(&findings)
+	if cs.countedAt = began; len(unknown) == 0 {
+		cs.censused.Store(&censused{stamp, names, reports})
 	}
 	return nil
 }
 
-func (s *Service) gatherReports(ctx context.Context, members []Member, stamp topology.Stamp) *tally {
+func (cs *census) gatherReports(ctx context.Context, members []Member, stamp topology.Stamp) *tally {
 	var mu sync.Mutex
 	var report Report
 	expected := 0
-	if last := s.findings.Load(); last != nil {
+	if last := cs.findings.Load(); last != nil {
 		expected = len(last.files)
 	}
 	all := newTally(expected)
 	eachUp(ctx, members, func(ctx context.Context, node topology.NodeID) {
-		encoded, err := transport.CallValue[[]byte](ctx, s.config.Transport, node, kindReport|transport.Bulk, stamp)
+		encoded, err := transport.CallValue[[]byte](ctx, cs.config.Transport, node, kindReport|transport.Bulk, stamp)
 		mu.Lock()
 		defer mu.Unlock()
 		if err == nil && report.decode(encoded) == nil {
@@ -178,27 +139,22 @@ func (s *Service) gatherReports(ctx context.Context, members []Member, stamp top
 	return all
 }
 
-func eachUp(ctx context.Context, members []Member, call func(context.Context, topology.NodeID)) {
-	const atOnce = 32
-	var calling errgroup.Group
-	calling.SetLimit(atOnce)
-	for _, m := range members {
-		if m.Up {
-			calling.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, callTimeout)
-				defer cancel()
-				call(ctx, m.ID)
-				return nil
-			})
+func (cs *census) serveCensus(ctx context.Context, request censusRequest) (summary, error) {
+	if !cs.leadsMeta() {
+		return summary{}, errors.New("no leader of the meta range has answered")
+	}
+	if request.Fresh {
+		if err := cs.takeCensus(ctx, request.Node); err != nil {
+			return summary{}, err
 		}
 	}
-	_ = calling.Wait() // None fails.
-}
-
-func (s *Service) leadsMeta() bool {
-	if s.replicas.Host == nil {
-		return false
+	found := cs.findings.Load()
+	if found == nil || found.Orders[request.Node] == nil {
+		return summary{}, errors.New("the census of segments has missed this node")
 	}
-	local := s.replicas.Host.LookupID(topology.MetaRange)
-	return local != nil && local.Leader() == s.config.Node
+	count := summary{Own: len(found.Orders[request.Node].Fetch), Lost: len(found.Lost), Unplaced: found.Unplaced}
+	for _, orders := range found.Orders {
+		count.All += len(orders.Fetch)
+	}
+	return count, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -15,39 +16,43 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/network/transport"
 	"shoal/internal/storage/export"
-	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
-// A restore's files come through any node, which passes each piece to their first holders. The voters that adopt them
+// uploader takes a restore's files. They come through any node, which passes each piece to their first holders. The voters that adopt them
 // fetch them from there. One that fails starts again under a new id.
+type uploader struct {
+	*env
+	// arriving has an *arriving for each id.
+	arriving sync.Map
+}
 
 // Write adds an upload's next frames, which have passed CheckFrames.
-func (s *Service) Write(ctx context.Context, u export.Upload, frames []byte) (export.Upload, error) {
+func (ul *uploader) Write(ctx context.Context, u export.Upload, frames []byte) (export.Upload, error) {
 	if u.Offset == 0 {
 		u.File = segment.File{Ref: segment.Ref{ID: u.Source.ID.Sibling(), Bytes: u.Source.Bytes}}
 		var err error
-		if u.Holders, err = s.firstHolders(); err != nil {
+		if u.Holders, err = ul.firstHolders(); err != nil {
 			return u, err
 		}
 	}
 	if u.Offset+int64(len(frames)) == u.File.Bytes {
-		stamp, err := s.replicas.Stamp(ctx)
+		stamp, err := ul.replicas.Stamp(ctx)
 		if err != nil {
 			return u, err
 		}
-		u.File.Deadline = stamp + topology.Stamp(s.lifetime(u.File.Bytes)/clock.Tick)
+		u.File.Deadline = stamp + topology.Stamp(ul.lifetime(u.File.Bytes)/clock.Tick)
 	}
 	request := append(u.Append(nil), frames...)
 	u.File.Relabel(request[len(request)-len(frames):], u.Offset)
 	sending, ctx := errgroup.WithContext(ctx)
 	for _, node := range u.Holders {
 		sending.Go(func() error {
-			hasRoom, err := transport.WhileAnswering(ctx, func(context.Context) bool { return s.allUp([]topology.NodeID{node}) }, func(ctx context.Context) ([]byte, error) {
-				return s.config.Transport.Call(ctx, node, kindWrite|transport.Bulk, request)
+			hasRoom, err := transport.WhileAnswering(ctx, func(context.Context) bool { return ul.allUp([]topology.NodeID{node}) }, func(ctx context.Context) ([]byte, error) {
+				return ul.config.Transport.Call(ctx, node, kindWrite|transport.Bulk, request)
 			})
 			if err != nil {
 				return sqlstate.Errorf(sqlstate.Unavailable, "node %d cannot take a segment: %v", node, err)
@@ -62,49 +67,23 @@ func (s *Service) Write(ctx context.Context, u export.Upload, frames []byte) (ex
 }
 
 // firstHolders returns every node with room in a cluster so small that all are voters, and otherwise any one.
-func (s *Service) firstHolders() ([]topology.NodeID, error) {
-	members := s.knownMembers()
+func (ul *uploader) firstHolders() ([]topology.NodeID, error) {
+	members := ul.knownMembers()
 	holders := ids(slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return !m.takes() }))
 	switch {
 	case len(holders) == 0:
-		return nil, errNoRoom(s.config.Node)
+		return nil, errNoRoom(ul.config.Node)
 	case len(members) > backend.WantedVoters:
 		return holders[rand.N(len(holders)):][:1], nil
 	}
 	return holders, nil
 }
 
-// Deliver takes some uploaded files to the voters of the ranges that are about to adopt them. That may take longer than a write can wait.
-func (s *Service) Deliver(ctx context.Context, entries []sealed.Entry) error {
-	if len(entries) == 0 {
-		return nil
-	}
-	ranges, err := s.replicas.Ranges(ctx)
-	if err != nil {
-		return err
-	}
-	for _, r := range ranges {
-		own := (&sealed.State{Entries: entries}).Within(r.Range.Span).Entries
-		if len(own) == 0 {
-			continue
-		}
-		for _, m := range s.membersOf(r.Range) {
-			if m.Up && m.Full {
-				return errNoRoom(m.ID)
-			}
-		}
-		if err := s.Spread(ctx, r.Range, own); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func errNoRoom(node topology.NodeID) error {
 	return sqlstate.Errorf(pgerrcode.DiskFull, "the disk of node %d has no room for further history", node)
 }
 
-// arriving is a holder's part of an upload. Whoever takes it out of Service.arriving owns it.
+// arriving is a holder's part of an upload. Whoever takes it out of uploader.arriving owns it.
 type arriving struct {
 	*segment.Draft
 	offset int64
@@ -112,16 +91,16 @@ type arriving struct {
 }
 
 // serveWrite answers nothing if the node has no room. It leaves some for the rest of the restore.
-func (s *Service) serveWrite(_ context.Context, _ topology.NodeID, request []byte) (hasRoom []byte, err error) {
+func (ul *uploader) serveWrite(_ context.Context, _ topology.NodeID, request []byte) (hasRoom []byte, err error) {
 	in := wire.NewReader(request)
 	u := export.ReadUpload(&in)
 	frames, a := in.Take(in.Len()), new(arriving)
-	if held, found := s.arriving.LoadAndDelete(u.File.ID); found {
+	if held, found := ul.arriving.LoadAndDelete(u.File.ID); found {
 		a = held.(*arriving)
 		a.expiry.Stop()
-	} else if u.Offset == 0 && s.config.Room() < 2*u.File.Bytes+s.Bytes()/16 {
+	} else if u.Offset == 0 && ul.config.Room() < 2*u.File.Bytes+ul.Bytes()/16 {
 		return nil, nil
-	} else if a.Draft, err = s.config.Folder.NewDraft(); err != nil {
+	} else if a.Draft, err = ul.config.Folder.NewDraft(); err != nil {
 		return nil, err
 	}
 	if err = errors.Join(in.Err(), u.File.CheckFrames(frames, u.Offset)); a.offset != u.Offset {
@@ -135,8 +114,8 @@ func (s *Service) serveWrite(_ context.Context, _ topology.NodeID, request []byt
 	case a.offset == u.File.Bytes:
 		err = a.Keep(u.File)
 	default:
-		a.expiry = time.AfterFunc(uploadPatience, func() { s.dropUpload(u.File.ID) })
-		s.arriving.Store(u.File.ID, a)
+		a.expiry = time.AfterFunc(uploadPatience, func() { ul.dropUpload(u.File.ID) })
+		ul.arriving.Store(u.File.ID, a)
 	}
 	return wire.AppendBool(nil, true), err
 }
@@ -144,8 +123,8 @@ func (s *Service) serveWrite(_ context.Context, _ topology.NodeID, request []byt
 // uploadPatience is how long a holder waits for the next piece.
 const uploadPatience = 2 * time.Minute
 
-func (s *Service) dropUpload(id any) {
-	if held, found := s.arriving.LoadAndDelete(id); found {
+func (ul *uploader) dropUpload(id any) {
+	if held, found := ul.arriving.LoadAndDelete(id); found {
 		held.(*arriving).expiry.Stop()
 		_ = held.(*arriving).Discard() // A start deletes it.
 	}

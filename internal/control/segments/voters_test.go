@@ -13,7 +13,7 @@ func TestFullDisksTakeAFileOnlyIfTooFewOthersCan(t *testing.T) {
 	for states, want := range map[string][]topology.NodeID{
 		"www": {1, 2, 3}, "fww": {2, 3}, "ffw": {1, 2, 3}, "fff": {1, 2, 3}, "dww": {2, 3}, "dfw": {2, 3},
 	} {
-		s, members := new(Service), someMembers(4)
+		s, members := &placer{env: new(env)}, someMembers(4)
 		for i, state := range states {
 			members[i].Full, members[i].Up = state == 'f', state != 'd'
 		}
