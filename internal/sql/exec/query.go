@@ -8,6 +8,20 @@
 //
 // Query and Executor are safe for any goroutine. A tree belongs to the one
 // that took it from its pool.
+//
+// A file's prefix says what it is about, and the file of that name is the place to start:
+//
+//	query     the receiving node: which keys and cutoffs a query needs, gathering them, and EXPLAIN
+//	fragment  a replica: running a fragment over batches of devices, and its pages of partial results
+//	op        operators: joins, aggregates, sorts, projections, set operations and WITH
+//	window    window functions
+//	scan      reading rows, readings and summaries from storage, and ruling out what cannot match
+//	fusion    one loop for a scan, its joins by device and their aggregate, as most dashboards need
+//	rollup    reading a roll-up's frozen and live parts
+//	expr      expressions and subqueries
+//	tree_*    what a tree of operators owns: its vectors, its memory and its pool
+//
+// Package column has the vectors, and package aggregate the accumulators.
 package exec
 
 import (
