@@ -107,7 +107,7 @@ func BenchmarkForgetSensors(b *testing.B) {
 	p.run(30*time.Minute, 10*time.Minute)
 	for b.Loop() {
 		b.StopTimer()
-		for _, run := range p.Outline() {
+		for _, run := range p.DeviceRuns() {
 			appendReadings(p.Range, p.stamp, steady(run.Start[:len(run.Start)-1]+"+\x00", epoch, 1))
 		}
 		b.StartTimer()

@@ -145,7 +145,7 @@ func TestCommandsOutsideTheSpanChangeNothing(t *testing.T) {
 	if got := appendReadings(left, 1, []backend.Reading{{Device: deviceA}, {Device: deviceB}}); got.Status != command.OutOfSpan {
 		t.Fatalf("append answered %+v", got)
 	}
-	if runs := left.Outline(); len(runs) != 0 {
+	if runs := left.DeviceRuns(); len(runs) != 0 {
 		t.Fatalf("the range has devices %v", runs)
 	}
 }

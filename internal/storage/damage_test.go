@@ -458,8 +458,8 @@ func TestALostTableThatDeletesARunOfRowsCostsOnlyTheirRange(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. The spare of a table's outline follows it by a second.
-func TestALostTableWithNoSpareOutlineSparesARangeWhoseRowsLieBetweenThem(t *testing.T) {
+// This is a known issue, so the test is expected to fail. The spare of a table's device index follows it by a second.
+func TestALostTableWithNoSpareDeviceIndexSparesARangeWhoseRowsLieBetweenThem(t *testing.T) {
 	disk := withNewRows(t, 0, 2)
 	check(t, disk.RemoveAll("data/pebble/outlines"))
 	flipLastByteOfTableWith(t, disk, "newest")

@@ -50,7 +50,7 @@ func settle(t *testing.T, r *Range, stamp topology.Stamp) {
 }
 
 func devicesOf(r *Range) (count int) {
-	for _, run := range r.Outline() {
+	for _, run := range r.DeviceRuns() {
 		count += run.Devices
 	}
 	return count

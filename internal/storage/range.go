@@ -482,8 +482,8 @@ type Run struct {
 	Sensors int64
 }
 
-// Outline returns the range's devices as runs, in key order.
-func (r *Range) Outline() []Run {
+// DeviceRuns returns the range's devices as runs, in key order.
+func (r *Range) DeviceRuns() []Run {
 	groups := r.published.Load().groups
 	runs := make([]Run, len(groups))
 	var pacer cpu.Pacer

@@ -196,7 +196,7 @@ func TestGroupsFitUnevenFleets(t *testing.T) {
 			appendReadings(r, 1, readings)
 		}
 		expectCount(t, r, 1, math.MinInt64, int64(fleet.devices*fleet.sensors))
-		runs := r.Outline()
+		runs := r.DeviceRuns()
 		for _, run := range runs {
 			if len(runs) > fleet.mostGroups || run.Devices > fleet.mostInGroup || run.Sensors != int64(run.Devices*fleet.sensors) {
 				t.Fatalf("%s: one of %d groups is %+v", name, len(runs), run)

@@ -372,7 +372,7 @@ func (r *ledRange) refresh(now time.Duration, status replica.RangeStatus, local 
 	r.state = policy.Range{
 		Range: status.Range, Leader: status.Leader, Settled: !status.Busy, CaughtUp: true,
 		Sensors: max(size.Sensors, size.Devices), Bytes: size.Bytes, SealedBytes: size.sealedBytes,
-		Outline: func() []policy.Run { return outline(status) },
+		DeviceRuns: func() []policy.Run { return deviceRuns(status) },
 	}
 	for _, member := range status.Members {
 		r.state.Settled = r.state.Settled && member.Live && !member.Leaving
@@ -387,10 +387,10 @@ func (r *ledRange) refresh(now time.Duration, status replica.RangeStatus, local 
 	}
 }
 
-func outline(status replica.RangeStatus) []policy.Run {
+func deviceRuns(status replica.RangeStatus) []policy.Run {
 	var runs []policy.Run
 	if data, ok := status.Data.(*storage.Range); ok {
-		for _, run := range data.Outline() {
+		for _, run := range data.DeviceRuns() {
 			runs = append(runs, policy.Run{Start: run.Start, Sensors: run.Sensors})
 		}
 	}

@@ -48,8 +48,8 @@ type DB struct {
 	room      room
 	// manifests counts those that Pebble has started.
 	manifests atomic.Int64
-	// spares is what the file of spare outlines holds, and newTables says that it may be behind.
-	spares    spareOutlines
+	// spares is what the file of spare device indexes holds, and newTables says that it may be behind.
+	spares    spareDeviceIndexes
 	newTables chan struct{}
 	failure   atomic.Pointer[error]
 }
@@ -77,7 +77,7 @@ func Open(options Options) (_ *DB, err error) {
 	}
 	if !options.Volatile {
 		d.noteNewTables()
-		d.tending.Go(d.tendSpareOutlines)
+		d.tending.Go(d.tendSpareDeviceIndexes)
 	}
 	d.tending.Go(d.compactFreed)
 	return d, nil
@@ -94,7 +94,7 @@ func (d *DB) Close() error {
 	if !d.options.Volatile && d.Err() == nil {
 		// The log has it all, so a failure loses nothing.
 		_ = d.Settle()
-		d.saveSpareOutlines()
+		d.saveSpareDeviceIndexes()
 	}
 	return d.DB.Close()
 }
@@ -190,7 +190,7 @@ func (d *DB) pebbleOptions() *pebble.Options {
 	options.Experimental.CompactionScheduler = new(serialScheduler)
 	if !d.options.Volatile {
 		options.Experimental.SpanPolicyFunc = keepKindsApart
-		options.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newOutliner}
+		options.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newDeviceIndexer}
 	}
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{

@@ -28,7 +28,7 @@ func newDisks(capacity int64) *disks {
 func (d *disks) add(bytes int64, voters ...topology.NodeID) {
 	r := settledOn(voters...)
 	r.ID, r.Bytes, r.Sensors = topology.RangeID(10+len(d.ranges)), bytes, 1000
-	r.Outline = func() []Run { return nil } // It cannot be split.
+	r.DeviceRuns = func() []Run { return nil } // It cannot be split.
 	d.ranges = append(d.ranges, r)
 }
 

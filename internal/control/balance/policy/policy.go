@@ -85,8 +85,8 @@ type Range struct {
 	// ReadLoad is the sum over the replicas and read replicas. WriteLoad is what each of them pays.
 	ReadLoad, WriteLoad float64
 	Reads, Writes       []rangeload.Sample
-	// Outline lists the range's data in key order. It may be slow.
-	Outline func() []Run
+	// DeviceRuns lists the range's data in key order. It may be slow.
+	DeviceRuns func() []Run
 }
 
 // Run is some neighbouring devices of one line.

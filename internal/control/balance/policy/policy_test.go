@@ -35,7 +35,7 @@ func lineOn(line, next string, voters ...topology.NodeID) *topology.Range {
 
 // twoLines is a range whose reads all fall on the first of its two lines.
 func twoLines(readLoad float64) *Range {
-	r := &Range{Range: lineOn("a", "c", 1, 2, 3), Leader: 1, ReadLoad: readLoad, Outline: func() []Run {
+	r := &Range{Range: lineOn("a", "c", 1, 2, 3), Leader: 1, ReadLoad: readLoad, DeviceRuns: func() []Run {
 		return []Run{{keys.Device("p", "a", "d"), 10}, {keys.Device("p", "b", "d"), 10}}
 	}}
 	for range rangeload.FewestSamples {
@@ -151,7 +151,7 @@ func TestALineIsNotCutIntoMorePiecesThanItsQueriesCanAfford(t *testing.T) {
 	for range 20 {
 		r.Reads = append(r.Reads, rangeload.Sample{Served: r.Span, Whole: r.Span})
 	}
-	r.Outline = func() []Run { return runs }
+	r.DeviceRuns = func() []Run { return runs }
 	c, p := evenCluster(600, 100_000, 2), NewPlanner(0, rand.New(rand.NewPCG(1, 1)))
 	// A tenth of the load crosses every cut.
 	if step, _ := p.Spread(time.Minute, r, c); len(step.Cuts) < 1 || len(step.Cuts) > 3 {

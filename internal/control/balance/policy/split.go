@@ -59,7 +59,7 @@ func (p *Planner) splitForSize(now time.Duration, r *Range, c *Cluster) (Step, b
 	if r.Sensors <= limit && r.Bytes <= maxBytes || r.Span.Start < keys.FirstDevice {
 		return Step{}, false
 	}
-	runs := r.Outline()
+	runs := r.DeviceRuns()
 	var total int64
 	lineSensors := map[keys.Span]int64{}
 	for _, run := range runs {
@@ -116,7 +116,7 @@ func splitForReadReplicas(_ time.Duration, r *Range, _ *Cluster) (Step, bool) {
 	if len(r.ReadReplicas) == 0 || r.Span.Start < keys.FirstDevice || len(r.Reads) < 4*rangeload.FewestSamples || r.ReadLoad == 0 {
 		return Step{}, false
 	}
-	heat := newHeatMap(&Range{Range: r.Range, ReadLoad: r.ReadLoad, Reads: r.Reads, Outline: r.Outline})
+	heat := newHeatMap(&Range{Range: r.Range, ReadLoad: r.ReadLoad, Reads: r.Reads, DeviceRuns: r.DeviceRuns})
 	return splitAt(r, heat.aroundLines(followedLineShare), fmt.Sprintf("load: its %d read replicas mostly read one of its lines", len(r.ReadReplicas)))
 }
 
@@ -143,7 +143,7 @@ type spot struct {
 }
 
 func newHeatMap(r *Range) *heatMap {
-	h := &heatMap{runs: r.Outline(), reads: r.Reads, readShare: 1 - r.WriteLoad/r.heat()}
+	h := &heatMap{runs: r.DeviceRuns(), reads: r.Reads, readShare: 1 - r.WriteLoad/r.heat()}
 	for _, sample := range r.Reads {
 		h.add(sample.Served, h.readShare/float64(len(r.Reads)))
 	}

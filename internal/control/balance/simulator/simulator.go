@@ -90,9 +90,9 @@ func New(config Config) *Simulator {
 }
 
 func (s *Simulator) newRange(described *topology.Range, leader topology.NodeID) *modelRange {
-	runs := s.config.Fleet.outline(described.Span)
+	runs := s.config.Fleet.deviceRuns(described.Span)
 	r := &modelRange{planner: policy.NewPlanner(s.Now, s.random), hotSince: s.Now}
-	r.Range = policy.Range{Range: described, Leader: leader, Settled: true, CaughtUp: true, Outline: func() []policy.Run { return runs }}
+	r.Range = policy.Range{Range: described, Leader: leader, Settled: true, CaughtUp: true, DeviceRuns: func() []policy.Run { return runs }}
 	for _, run := range runs {
 		r.Sensors += run.Sensors
 	}

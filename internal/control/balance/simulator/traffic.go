@@ -39,7 +39,7 @@ func (f Fleet) Device(line, device int) keys.Span {
 	return keys.Point(keys.Device(plant, name, fmt.Sprintf("d%05d", device)))
 }
 
-func (f Fleet) outline(span keys.Span) []policy.Run {
+func (f Fleet) deviceRuns(span keys.Span) []policy.Run {
 	var runs []policy.Run
 	for line := range f.Lines {
 		if !f.Line(line).Overlaps(span) {

@@ -15,20 +15,20 @@ import (
 )
 
 // Rows sort by table before device, and a flush has only those that changed. So between the first and last key of one of Pebble's
-// blocks or tables lie many ranges of which it has nothing. Its outline says which devices' rows it may have, so
+// blocks or tables lie many ranges of which it has nothing. Its device index says which devices' rows it may have, so
 // that its damage costs no other range. A block's is in the table's index, and a table's is among its properties, with a spare apart.
 
-// outlineName is that of the property.
-const outlineName = "shoal.devices"
+// deviceIndexName is that of the property.
+const deviceIndexName = "shoal.devices"
 
-// An outline has at most so many spans.
-const blockOutlineSpans, tableOutlineSpans = 32, 1024
+// A device index has at most so many spans.
+const blockDeviceSpans, tableDeviceSpans = 32, 1024
 
-// outline is a set of devices, as spans.
-type outline = keyspace.Runs
+// deviceIndex is a set of devices, as spans.
+type deviceIndex = keyspace.Runs
 
-// coarsened returns at most some sorted spans that cover an outline. It joins the neighbours whose keys are most alike, as ranges seldom part those.
-func coarsened(spans outline, most int) outline {
+// coarsened returns at most some sorted spans that cover a device index. It joins the neighbours whose keys are most alike, as ranges seldom part those.
+func coarsened(spans deviceIndex, most int) deviceIndex {
 	if spans = spans.Union(nil); len(spans) <= most {
 		return spans
 	}
@@ -51,8 +51,8 @@ func sharedLength(a, b keys.Key) (n int) {
 	return n
 }
 
-func appendOutline(dst []byte, spans outline) []byte {
-	// The first bound shares nothing, so outlines can follow each other.
+func appendDeviceIndex(dst []byte, spans deviceIndex) []byte {
+	// The first bound shares nothing, so device indexes can follow each other.
 	var last keys.Key
 	for _, span := range spans {
 		for _, bound := range [...]keys.Key{span.Start, span.End} {
@@ -63,8 +63,8 @@ func appendOutline(dst []byte, spans outline) []byte {
 	return dst
 }
 
-// outlineMeets reports whether an encoded outline may have a device of a span.
-func outlineMeets(encoded []byte, span keys.Span) bool {
+// deviceIndexMeets reports whether an encoded device index may have a device of a span.
+func deviceIndexMeets(encoded []byte, span keys.Span) bool {
 	in := wire.NewReader(encoded)
 	var bounds [2]keys.Key
 	for in.Len() > 0 {
@@ -82,18 +82,18 @@ func outlineMeets(encoded []byte, span keys.Span) bool {
 	return false
 }
 
-// outliner makes the outlines of one table. Pebble gives it deletions too, but for those of runs of keys.
-type outliner struct {
-	block, lastBlock, index, table outline
+// deviceIndexer makes the device indexes of one table. Pebble gives it deletions too, but for those of runs of keys.
+type deviceIndexer struct {
+	block, lastBlock, index, table deviceIndex
 	// device is that of the block's last row.
 	device []byte
 }
 
-func newOutliner() pebble.BlockPropertyCollector { return new(outliner) }
+func newDeviceIndexer() pebble.BlockPropertyCollector { return new(deviceIndexer) }
 
-func (*outliner) Name() string { return outlineName }
+func (*deviceIndexer) Name() string { return deviceIndexName }
 
-func (o *outliner) AddPointKey(internal sstable.InternalKey, _ []byte) error {
+func (o *deviceIndexer) AddPointKey(internal sstable.InternalKey, _ []byte) error {
 	key := internal.UserKey
 	if len(key) <= keyspace.RowPrefixLength || key[0] != keyspace.KindRow || len(o.device) > 0 && bytes.HasPrefix(key[keyspace.RowPrefixLength:], o.device) {
 		return nil
@@ -106,47 +106,47 @@ func (o *outliner) AddPointKey(internal sstable.InternalKey, _ []byte) error {
 	return nil
 }
 
-func (o *outliner) FinishDataBlock(dst []byte) ([]byte, error) {
+func (o *deviceIndexer) FinishDataBlock(dst []byte) ([]byte, error) {
 	o.table = gather(o.table, o.block)
-	o.lastBlock, o.block, o.device = coarsened(o.block, blockOutlineSpans), o.block[:0], o.device[:0]
-	return appendOutline(dst, o.lastBlock), nil
+	o.lastBlock, o.block, o.device = coarsened(o.block, blockDeviceSpans), o.block[:0], o.device[:0]
+	return appendDeviceIndex(dst, o.lastBlock), nil
 }
 
-func (o *outliner) AddPrevDataBlockToIndexBlock() {
+func (o *deviceIndexer) AddPrevDataBlockToIndexBlock() {
 	o.index, o.lastBlock = gather(o.index, o.lastBlock), nil
 }
 
-func (o *outliner) FinishIndexBlock(dst []byte) ([]byte, error) {
-	dst, o.index = appendOutline(dst, coarsened(o.index, tableOutlineSpans)), nil
+func (o *deviceIndexer) FinishIndexBlock(dst []byte) ([]byte, error) {
+	dst, o.index = appendDeviceIndex(dst, coarsened(o.index, tableDeviceSpans)), nil
 	return dst, nil
 }
 
-func (o *outliner) FinishTable(dst []byte) ([]byte, error) {
-	return appendOutline(dst, coarsened(o.table, tableOutlineSpans)), nil
+func (o *deviceIndexer) FinishTable(dst []byte) ([]byte, error) {
+	return appendDeviceIndex(dst, coarsened(o.table, tableDeviceSpans)), nil
 }
 
-func gather(all, more outline) outline {
-	if all = append(all, more...); len(all) > 8*tableOutlineSpans {
-		return coarsened(all, tableOutlineSpans)
+func gather(all, more deviceIndex) deviceIndex {
+	if all = append(all, more...); len(all) > 8*tableDeviceSpans {
+		return coarsened(all, tableDeviceSpans)
 	}
 	return all
 }
 
-func (*outliner) AddRangeKeys(sstable.Span) error { return nil }
+func (*deviceIndexer) AddRangeKeys(sstable.Span) error { return nil }
 
-func (*outliner) SupportsSuffixReplacement() bool { return false }
+func (*deviceIndexer) SupportsSuffixReplacement() bool { return false }
 
-func (*outliner) AddCollectedWithSuffixReplacement(_, _, _ []byte) error {
+func (*deviceIndexer) AddCollectedWithSuffixReplacement(_, _, _ []byte) error {
 	return errors.ErrUnsupported
 }
 
 // rowsOf has an iterator pass over the blocks that have no row of a span.
 type rowsOf keys.Span
 
-func (rowsOf) Name() string { return outlineName }
+func (rowsOf) Name() string { return deviceIndexName }
 
 func (f rowsOf) Intersects(encoded []byte) (bool, error) {
-	return outlineMeets(encoded, keys.Span(f)), nil
+	return deviceIndexMeets(encoded, keys.Span(f)), nil
 }
 
 func (f rowsOf) SyntheticSuffixIntersects(encoded, _ []byte) (bool, error) {

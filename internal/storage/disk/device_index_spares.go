@@ -22,7 +22,7 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// Damage to a table's index or footer takes its outlines too. So a file beside the tables has a spare of each table's own.
+// Damage to a table's index or footer takes its device indexes too. So a file beside the tables has a spare of each table's own.
 // It follows them after a moment, and a table that it does not list may have any row within its bounds.
 
 const sparesName, sparesVersion, sparesPause = "outlines", 1, time.Second
@@ -34,17 +34,17 @@ func identifyTable(table pebble.SSTableInfo) tableID {
 	return tableID{uint64(table.FileNum), table.Size, uint64(table.LargestSeqNum)}
 }
 
-// spareOutlines holds the encoded outlines of tables of rows.
-type spareOutlines map[tableID]string
+// spareDeviceIndexes holds the encoded device indexes of tables of rows.
+type spareDeviceIndexes map[tableID]string
 
 func (d *DB) sparesFile(database string) durable.File {
 	disk := d.options.FS
 	return durable.File{FS: disk, Path: disk.PathJoin(d.options.Dir, database, sparesName), Version: sparesVersion}
 }
 
-// readSpareOutlines finds none in a file that is missing or damaged.
-func (d *DB) readSpareOutlines() (spareOutlines, error) {
-	spares := spareOutlines{}
+// readSpareDeviceIndexes finds none in a file that is missing or damaged.
+func (d *DB) readSpareDeviceIndexes() (spareDeviceIndexes, error) {
+	spares := spareDeviceIndexes{}
 	encoded, err := d.sparesFile(PebbleName).Read()
 	if errors.Is(err, durable.ErrDamaged) || IsDamage(err) {
 		return spares, nil
@@ -65,8 +65,8 @@ func (d *DB) noteNewTables() {
 	}
 }
 
-// tendSpareOutlines runs until the store closes.
-func (d *DB) tendSpareOutlines() {
+// tendSpareDeviceIndexes runs until the store closes.
+func (d *DB) tendSpareDeviceIndexes() {
 	for {
 		select {
 		case <-d.closing:
@@ -78,40 +78,40 @@ func (d *DB) tendSpareOutlines() {
 			return
 		case <-time.After(sparesPause):
 		}
-		d.saveSpareOutlines()
+		d.saveSpareDeviceIndexes()
 	}
 }
 
-// saveSpareOutlines is for one goroutine at a time. The store does without them, and the next table brings another try.
-func (d *DB) saveSpareOutlines() {
-	spares, err := d.currentOutlines()
+// saveSpareDeviceIndexes is for one goroutine at a time. The store does without them, and the next table brings another try.
+func (d *DB) saveSpareDeviceIndexes() {
+	spares, err := d.currentDeviceIndexes()
 	// The tables of a store that has failed may not be those of its disk.
 	if d.Err() != nil || err == nil && maps.Equal(spares, d.spares) {
 		return
 	}
 	var encoded []byte
-	for id, outline := range spares {
-		encoded = wire.AppendBytes(wire.AppendUint(wire.AppendUint(wire.AppendUint(encoded, id.number), id.size), id.lastWrite), outline)
+	for id, index := range spares {
+		encoded = wire.AppendBytes(wire.AppendUint(wire.AppendUint(wire.AppendUint(encoded, id.number), id.size), id.lastWrite), index)
 	}
 	if err == nil {
 		err = d.sparesFile(PebbleName).Write(encoded)
 	}
 	if err != nil {
-		d.options.Logger.Debug("cannot save the outlines of the store's tables", "error", err)
+		d.options.Logger.Debug("cannot save the device indexes of the store's tables", "error", err)
 		return
 	}
 	d.spares = spares
 }
 
-// currentOutlines reads only the tables that are new.
-func (d *DB) currentOutlines() (spareOutlines, error) {
+// currentDeviceIndexes reads only the tables that are new.
+func (d *DB) currentDeviceIndexes() (spareDeviceIndexes, error) {
 	levels, err := d.SSTables(pebble.WithKeyRangeFilter([]byte{keyspace.KindRow}, []byte{keyspace.KindRow + 1}))
-	spares := spareOutlines{}
+	spares := spareDeviceIndexes{}
 	for _, table := range slices.Concat(levels...) {
 		id := identifyTable(table)
 		if known, found := d.spares[id]; found {
 			spares[id] = known
-		} else if encoded, err := d.readOutline(table); err == nil {
+		} else if encoded, err := d.readDeviceIndex(table); err == nil {
 			// One that cannot be read has been compacted away, or is left to the scrub.
 			spares[id] = string(encoded)
 		}
@@ -121,8 +121,8 @@ func (d *DB) currentOutlines() (spareOutlines, error) {
 
 func tableName(table pebble.SSTableInfo) string { return fmt.Sprint(table.FileNum, ".sst") }
 
-// readOutline returns a table's outline, followed by that of the runs of keys which it deletes.
-func (d *DB) readOutline(table pebble.SSTableInfo) ([]byte, error) {
+// readDeviceIndex returns a table's device index, followed by that of the runs of keys which it deletes.
+func (d *DB) readDeviceIndex(table pebble.SSTableInfo) ([]byte, error) {
 	disk := d.options.FS
 	file, err := disk.Open(disk.PathJoin(d.options.Dir, PebbleName, tableName(table)))
 	if err != nil {
@@ -139,9 +139,9 @@ func (d *DB) readOutline(table pebble.SSTableInfo) ([]byte, error) {
 		return nil, errors.Join(err, readable.Close())
 	}
 	defer reader.Close()
-	property := reader.UserProperties[outlineName]
+	property := reader.UserProperties[deviceIndexName]
 	if property == "" {
-		return appendOutline(nil, outline{keyspace.Everything}), nil
+		return appendDeviceIndex(nil, deviceIndex{keyspace.Everything}), nil
 	}
 	// Pebble puts a byte of its own first.
 	encoded := []byte(property[1:])
@@ -150,12 +150,12 @@ func (d *DB) readOutline(table pebble.SSTableInfo) ([]byte, error) {
 		return encoded, err
 	}
 	defer deletions.Close()
-	var deleted outline
+	var deleted deviceIndex
 	run, err := deletions.First()
 	for ; run != nil; run, err = deletions.Next() {
-		deleted = gather(deleted, outline{devicesBetween(run.Start, run.End)})
+		deleted = gather(deleted, deviceIndex{devicesBetween(run.Start, run.End)})
 	}
-	return appendOutline(encoded, coarsened(deleted, tableOutlineSpans)), err
+	return appendDeviceIndex(encoded, coarsened(deleted, tableDeviceSpans)), err
 }
 
 // devicesBetween returns a span that has the devices of all rows from one key up to another.
@@ -169,14 +169,14 @@ func devicesBetween(from, end []byte) keys.Span {
 // withoutOthersTables opens a damaged database a second time, with the tables that have no row of a span as if they were
 // empty. It is of use only for that span's rows, and is nil if there are no such tables.
 func (d *DB) withoutOthersTables(span keys.Span) (*DB, error) {
-	spares, err := d.readSpareOutlines()
+	spares, err := d.readSpareDeviceIndexes()
 	levels, listErr := d.SSTables()
 	if err := errors.Join(err, listErr); err != nil {
 		return nil, err
 	}
 	disk := emptyingFS{FS: d.options.FS, memory: vfs.NewMem(), emptied: map[string]bool{}}
 	for _, table := range slices.Concat(levels...) {
-		if spare, found := spares[identifyTable(table)]; found && !outlineMeets([]byte(spare), span) {
+		if spare, found := spares[identifyTable(table)]; found && !deviceIndexMeets([]byte(spare), span) {
 			disk.emptied[tableName(table)] = true
 		}
 	}

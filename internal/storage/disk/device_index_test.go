@@ -16,8 +16,8 @@ import (
 	"shoal/internal/values/keys"
 )
 
-// Outlines may only pass over what has no bearing on a span: none of its rows, and no deletion of one.
-func TestOutlinesHideNoChangeToASpansRows(t *testing.T) {
+// Device indexes may only pass over what has no bearing on a span: none of its rows, and no deletion of one.
+func TestDeviceIndexesHideNoChangeToASpansRows(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	device := func(plant int) keys.Key {
 		return keys.Device(fmt.Sprint(plant), fmt.Sprint(random.IntN(20)), fmt.Sprint(random.IntN(30)))
