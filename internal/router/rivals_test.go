@@ -88,7 +88,7 @@ func (r *rivalry) WriteReadings(ctx context.Context, readings []backend.Reading,
 	return r.Router.WriteReadings(ctx, readings, options)
 }
 
-func (r *rivalry) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure, by backend.Author) error {
+func (r *rivalry) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Deletion, by backend.Author) error {
 	r.interrupt()
 	return r.Router.DeleteReadings(ctx, snapshot, table, doomed, by)
 }

@@ -93,7 +93,7 @@ func (c *change) deleteMatches(x *execution, d *deletion) error {
 		x.only = &exec.Devices{Table: c.Table.ID, Keys: slices.Sorted(maps.Keys(d.corrected))}
 		defer func() { x.only = nil }()
 	}
-	doomed := load.Erasures{Statement: loading{x.session}, Only: d.corrected, Cutoff: x.snapshot.Cutoff(c.Table.ID)}
+	doomed := load.Deletions{Statement: loading{x.session}, Only: d.corrected, Cutoff: x.snapshot.Cutoff(c.Table.ID)}
 	if err := x.query(c.query, doomed.Add); err != nil {
 		return err
 	}

@@ -78,7 +78,7 @@ func (a *appender) applyDeletion(stamp topology.Stamp, encoded []byte) (command.
 	}
 	defer a.end()
 	if d.Checked == 0 {
-		// Only logs from below cluster version 6 have such a command. It passes over a device that has been vacated.
+		// Only logs from below cluster version 6 have such a command. It passes over a device that has been erased.
 		d.Sensors = slices.DeleteFunc(d.Sensors, func(s command.SensorTombstones) bool {
 			_, found := a.enter([]byte(s.Device))
 			return !found
@@ -138,7 +138,7 @@ func (a *appender) eachDeletion(deletes [][]byte, visit func(*command.Deletion) 
 }
 
 // eachNamed passes over the sensors whose table has been dropped. It brings back a device that has expired meanwhile,
-// since other replicas may have yet to vacate that.
+// since other replicas may have yet to erase that.
 func (a *appender) eachNamed(d *command.Deletion, visit func(correctedSensor, command.SensorTombstones)) error {
 	for _, named := range d.Sensors {
 		if !a.seek([]byte(named.Device)) || !slices.Contains(a.r.tables, d.Table) {

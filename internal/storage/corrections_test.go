@@ -126,7 +126,7 @@ func (w *world) deleteSomeWhole() {
 		w.propose(again)
 	case roll < 90:
 		w.purged = w.stamp
-		check(w.t, r.Reclaim(w.t.Context(), w.purged, func(encoded []byte) error {
+		check(w.t, r.EraseSensors(w.t.Context(), w.purged, func(encoded []byte) error {
 			w.correct(id, encoded)
 			return nil
 		}))

@@ -459,7 +459,7 @@ func TestALostTableThatDeletesARunOfRowsCostsOnlyTheirRange(t *testing.T) {
 }
 
 // This is a known issue, so the test is expected to fail. The spare of a table's device index follows it by a second.
-func TestALostTableWithNoSpareDeviceIndexSparesARangeWhoseRowsLieBetweenThem(t *testing.T) {
+func TestALostTableWithNoSpareOutlineSparesARangeWhoseRowsLieBetweenThem(t *testing.T) {
 	disk := withNewRows(t, 0, 2)
 	check(t, disk.RemoveAll("data/pebble/outlines"))
 	flipLastByteOfTableWith(t, disk, "newest")

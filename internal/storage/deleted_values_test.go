@@ -178,7 +178,7 @@ func (w *world) passAnHour() (inSegments []float64) {
 			return nil
 		}
 		w.stamp++
-		check(w.t, errors.Join(r.Reclaim(ctx, through, propose), r.Redact(ctx, through, propose)))
+		check(w.t, errors.Join(r.EraseSensors(ctx, through, propose), r.EraseTexts(ctx, through, propose)))
 		for w.tend(r); len(must(r.NextMerges(nil, w.stamp, noRetention))) > 0; {
 			w.tend(r)
 		}

@@ -54,10 +54,10 @@ type Range struct {
 	correctedAt atomic.Uint64
 	// merged is the last that called for no merge.
 	merged atomic.Pointer[mergeBasis]
-	// reclaimed belongs to the caller of Reclaim.
-	reclaimed map[*group.Group]searchMark
-	// redacted belongs to the caller of Redact.
-	redacted textSearch
+	// sensorsSearched belongs to the caller of EraseSensors.
+	sensorsSearched map[*group.Group]searchMark
+	// textsSearched belongs to the caller of EraseTexts.
+	textsSearched textSearch
 	// barredOld belongs to the caller of BarOldDeletions, and says that none is left.
 	barredOld bool
 
@@ -74,15 +74,15 @@ type Range struct {
 	horizon topology.Stamp
 	// memoryChange is the number of the last change to what a checkpoint holds.
 	memoryChange uint64
-	erased       erasure
+	erased       valueErasure
 	// hiddenChanged says that readers lack a change to hidden rows.
 	hiddenChanged bool
 	// unswept says that the disk may hold data of dropped tables.
 	unswept bool
 	// freedBytes holds the size of the hidden rows that were deleted since the last save, by the prefix of their keys.
 	freedBytes map[string]int64
-	// lastVacated is the position of the group that vacate looked at last.
-	lastVacated int
+	// lastExamined is the position of the group that eraseDevices looked at last.
+	lastExamined int
 	// swollen holds the columns that keep blocks of a burst, until those are on disk.
 	swollen map[*series.Column]columnOwner
 	// appender is set from beginChange to endChange.
@@ -268,8 +268,8 @@ func (r *Range) Forget(oldest topology.Stamp) {
 	r.beginChange()
 	defer r.endChange()
 	r.shed()
-	r.vacate()
-	r.erase()
+	r.eraseDevices()
+	r.eraseValues()
 }
 
 // columnOwner is the group and table of a column.

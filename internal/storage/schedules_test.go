@@ -102,9 +102,9 @@ func (w *scheduledWorld) proposeSome() {
 		again.stamp = w.stamp + 1
 		w.propose(again)
 	case roll < 64:
-		check(w.t, r.Reclaim(ctx, w.stamp, propose))
+		check(w.t, r.EraseSensors(ctx, w.stamp, propose))
 	case roll < 70:
-		check(w.t, r.Redact(ctx, w.stamp, propose))
+		check(w.t, r.EraseTexts(ctx, w.stamp, propose))
 	case roll < 75:
 		w.tend(r)
 		w.flatten(r, w.stamp, w.output())

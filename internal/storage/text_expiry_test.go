@@ -152,7 +152,7 @@ func (h *textHistory) step() {
 	case roll < 88:
 		h.r.Forget(h.stamp - 1)
 		reclaim(h.T, h.r, h.stamp-1, h.stamp)
-		check(h, h.r.Redact(h.Context(), h.stamp-1, func(encoded []byte) error {
+		check(h, h.r.EraseTexts(h.Context(), h.stamp-1, func(encoded []byte) error {
 			// A write may use a text again just before either command.
 			h.stamp++
 			h.write(id, padding)

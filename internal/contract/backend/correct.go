@@ -16,7 +16,7 @@ type Corrector interface {
 	// DeleteReadings removes what a snapshot shows of a series table in some windows, and nothing
 	// that was written after it. doomed is in the order of its devices. Each device loses its
 	// readings at one stamp, and all have once the call returns no error. It may return a CorrectedError.
-	DeleteReadings(ctx context.Context, snapshot Snapshot, table catalog.TableID, doomed []Erasure, by Author) error
+	DeleteReadings(ctx context.Context, snapshot Snapshot, table catalog.TableID, doomed []Deletion, by Author) error
 	// BackfillReadings is Writer.StreamReadings, except that a reading is saved wherever its
 	// time is vacant.
 	BackfillReadings(options WriteOptions) ReadingStream
@@ -48,8 +48,8 @@ func (CorrectedError) Error() string { return errCorrected.Error() }
 
 func (CorrectedError) Unwrap() error { return errCorrected }
 
-// Erasure is times of one sensor.
-type Erasure struct {
+// Deletion is times of one sensor.
+type Deletion struct {
 	Device keys.Key
 	Sensor string
 	// Windows are in order, and do not overlap. There is at least one.

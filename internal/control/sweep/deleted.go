@@ -26,13 +26,13 @@ type Deleted struct {
 	// stamp was the clock's at a time, or is 0.
 	stamp topology.Stamp
 	at    time.Time
-	// The last search for deleted texts began at redactedAt, and took redactTime.
-	redactedAt time.Time
-	redactTime time.Duration
+	// The last search for deleted texts began at searchedAt, and took searchTime.
+	searchedAt time.Time
+	searchTime time.Duration
 }
 
-// Such a search may read all of a sensor's history. So searches take a part in redactShare of the time, unless that puts one off for over longestRedactRest.
-const redactShare, longestRedactRest = 20, 10 * time.Minute
+// Such a search may read all of a sensor's history. So searches take a part in searchShare of the time, unless that puts one off for over longestSearchRest.
+const searchShare, longestSearchRest = 20, 10 * time.Minute
 
 // Job runs on every node, for the ranges that it leads. A round may wait long for history.
 func (d *Deleted) Job() upkeep.Job {
@@ -59,9 +59,9 @@ func (d *Deleted) run(ctx context.Context, ranges []replica.RangeStatus) (err er
 			err = errors.Join(err, failed)
 		}
 	}
-	redacts := through != 0 && time.Since(d.redactedAt) >= min(redactShare*d.redactTime, longestRedactRest)
-	if redacts {
-		d.redactedAt, d.redactTime = time.Now(), 0
+	searches := through != 0 && time.Since(d.searchedAt) >= min(searchShare*d.searchTime, longestSearchRest)
+	if searches {
+		d.searchedAt, d.searchTime = time.Now(), 0
 	}
 	for _, r := range corrected {
 		if r.Leader == d.Node {
@@ -72,11 +72,11 @@ func (d *Deleted) run(ctx context.Context, ranges []replica.RangeStatus) (err er
 			if through != 0 {
 				note(data.BarOldDeletions(task, through, propose))
 			}
-			note(data.Reclaim(task, through, propose))
-			if redacts {
+			note(data.EraseSensors(task, through, propose))
+			if searches {
 				began := time.Now()
-				note(data.Redact(task, through, propose))
-				d.redactTime += time.Since(began)
+				note(data.EraseTexts(task, through, propose))
+				d.searchTime += time.Since(began)
 			}
 			note(data.ExpireStages(through, propose))
 		}

@@ -133,9 +133,9 @@ func (s *readingStream) locateOverwritten(ctx context.Context, snapshot backend.
 // locateClaims turns the windows of some claims into those of each layer that has readings there at a stamp.
 func (s *readingStream) locateClaims(ctx context.Context, snapshot backend.Snapshot, checked topology.Stamp, all claims) (located claims, _ error) {
 	snapshot.Stamp = checked
-	asked := map[catalog.TableID][]backend.Erasure{}
+	asked := map[catalog.TableID][]backend.Deletion{}
 	for _, one := range all {
-		e := backend.Erasure{Device: one.Device, Sensor: one.Sensor}
+		e := backend.Deletion{Device: one.Device, Sensor: one.Sensor}
 		for _, t := range one.Tombstones {
 			e.Windows = append(e.Windows, t.Window)
 		}

@@ -32,7 +32,7 @@ const (
 )
 
 // DeleteReadings removes readings, as backend.Corrector describes.
-func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure, by backend.Author) error {
+func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Deletion, by backend.Author) error {
 	var ticket admission.Ticket
 	if err := w.admission.Admit(&ticket, admission.Work{Kind: admission.Write}); err != nil {
 		return err
@@ -69,7 +69,7 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, 
 var errFlattened error = sqlstate.Errorf(sqlstate.Overloaded, "the history of these sensors is being rearranged; try again")
 
 // delete makes one attempt, and adds to corrected the devices that it leaves alone.
-func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure, corrected map[keys.Key]bool) error {
+func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Deletion, corrected map[keys.Key]bool) error {
 	w := s.writer
 	// By then most replicas have seen the flattening that the last try met.
 	if s.highest != 0 {
@@ -104,7 +104,7 @@ func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, t
 }
 
 // locateInParts is locate for any number of windows.
-func (w *Writer) locateInParts(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure, large bool) (all []command.SensorTombstones, _ error) {
+func (w *Writer) locateInParts(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Deletion, large bool) (all []command.SensorTombstones, _ error) {
 	for len(doomed) > 0 {
 		count, windows := 0, 0
 		for ; count < len(doomed) && windows < locateWindows; count++ {
@@ -120,7 +120,7 @@ func (w *Writer) locateInParts(ctx context.Context, snapshot backend.Snapshot, t
 }
 
 // locate has replicas work out the tombstones that remove what a snapshot shows in some windows.
-func (w *Writer) locate(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure) (found []command.SensorTombstones, _ error) {
+func (w *Writer) locate(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Deletion) (found []command.SensorTombstones, _ error) {
 	request := command.Deletion{Table: table, Sensors: make([]command.SensorTombstones, len(doomed))}
 	for i, e := range doomed {
 		request.Sensors[i] = command.SensorTombstones{Device: e.Device, Sensor: e.Sensor}

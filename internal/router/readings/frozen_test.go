@@ -36,7 +36,7 @@ func TestAChangeThatFreezingOvertakesIsNotAcknowledged(t *testing.T) {
 		_, err := router.WriteReadings(t.Context(), []backend.Reading{{Table: table, Device: device, Sensor: "s", Time: early.Now - age.Microseconds()}}, backend.WriteOptions{Snapshot: &early})
 		return err
 	}
-	deleted := router.DeleteReadings(t.Context(), early, table, []backend.Erasure{{Device: device, Sensor: "s", Windows: []scan.Window{{To: early.Now}}}}, backend.Author{})
+	deleted := router.DeleteReadings(t.Context(), early, table, []backend.Deletion{{Device: device, Sensor: "s", Windows: []scan.Window{{To: early.Now}}}}, backend.Author{})
 	if old, recent := write(50*time.Hour), write(time.Hour); !sqlstate.Is(old, sqlstate.OutcomeUnknown) || !sqlstate.Is(deleted, sqlstate.OutcomeUnknown) || recent != nil {
 		t.Errorf("an old write gave %v, a deletion %v, and a recent write %v", old, deleted, recent)
 	}

@@ -75,9 +75,9 @@ func (s *step) erase(sensors [][]types.Value) error {
 	if _, err := s.snapshot(); err != nil {
 		return err
 	}
-	doomed, rest := make([]backend.Erasure, len(sensors)), []scan.Window{{From: max(s.Before, types.MinusInfinity+1), To: types.Infinity - 1}}
+	doomed, rest := make([]backend.Deletion, len(sensors)), []scan.Window{{From: max(s.Before, types.MinusInfinity+1), To: types.Infinity - 1}}
 	for i, sensor := range sensors {
-		doomed[i] = backend.Erasure{Device: deviceOf(sensor), Sensor: sensor[catalog.SensorColumn].Text(), Windows: rest}
+		doomed[i] = backend.Deletion{Device: deviceOf(sensor), Sensor: sensor[catalog.SensorColumn].Text(), Windows: rest}
 	}
 	return s.Writer.DeleteReadings(s.ctx, snapshot, s.rollup.Frozen.ID, doomed, backend.Author{})
 }

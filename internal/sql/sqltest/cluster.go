@@ -241,7 +241,7 @@ func (c *Cluster) StreamReadings(options backend.WriteOptions) backend.ReadingSt
 }
 
 // DeleteReadings implements backend.Corrector, and refuses.
-func (*Cluster) DeleteReadings(context.Context, backend.Snapshot, catalog.TableID, []backend.Erasure, backend.Author) error {
+func (*Cluster) DeleteReadings(context.Context, backend.Snapshot, catalog.TableID, []backend.Deletion, backend.Author) error {
 	return sqlstate.NotSupported("deleting readings in a cluster for tests")
 }
 

@@ -55,7 +55,7 @@ func (r records) lastCommit() (uint64, error) {
 	return slices.Max(found), nil
 }
 
-// Commit commits and releases a batch. Under freezingFS, only the store knows whether it
+// Commit commits and releases a batch. Under failStopFS, only the store knows whether it
 // reached the disk.
 func (d *DB) Commit(batch *pebble.Batch, durability *pebble.WriteOptions) error {
 	// A volatile store is never opened again. A commit's key would also make each of its tables overlap all the others.

@@ -168,7 +168,7 @@ func (d *DB) Settle() error {
 
 func (d *DB) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                          freezingFS{pacedFS{SectorFS{d.options.FS}, d}, d, new(sync.Map), new(atomic.Bool)},
+		FS:                          failStopFS{pacedFS{SectorFS{d.options.FS}, d}, d, new(sync.Map), new(atomic.Bool)},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   d.options.Memory.Share(3, 64<<20),
 		DisableWAL:                  d.options.Volatile,

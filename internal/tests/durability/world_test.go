@@ -215,7 +215,7 @@ func (w *world) sweep(p *process) {
 				w.fail("range %d has two histories", r.Range.ID)
 			}
 			if r.Leader == p.node.id {
-				_ = r.Data.(*storage.Range).Reclaim(p.ctx, w.clock()-min(w.clock(), 1000), func(encoded []byte) error {
+				_ = r.Data.(*storage.Range).EraseSensors(p.ctx, w.clock()-min(w.clock(), 1000), func(encoded []byte) error {
 					w.count("reclamations")
 					reclamation, err := command.DecodeReclamation(encoded)
 					if err != nil {
@@ -227,7 +227,7 @@ func (w *world) sweep(p *process) {
 					_, _, err = p.host.Write(p.ctx, replica.Proposal{Range: r.Range.ID, Floor: w.clock(), Command: encoded})
 					return err
 				})
-				_ = r.Data.(*storage.Range).Redact(p.ctx, w.clock()-min(w.clock(), 1000), func(encoded []byte) error {
+				_ = r.Data.(*storage.Range).EraseTexts(p.ctx, w.clock()-min(w.clock(), 1000), func(encoded []byte) error {
 					w.count("redactions")
 					_, _, err := p.host.Write(p.ctx, replica.Proposal{Range: r.Range.ID, Floor: w.clock(), Command: encoded})
 					return err
@@ -251,7 +251,7 @@ func (w *world) tidy() {
 		readings[i] = backend.Reading{Table: scratch, Device: device, Sensor: "x", Time: w.dataTime() + int64(i)*hour/100}
 	}
 	w.try(device, 0, command.EncodeReadings(nil, readings))
-	// New neighbours split the device's group, and are vacated once their table has gone.
+	// New neighbours split the device's group, and are erased once their table has gone.
 	plant, line, name := device.Names()
 	for i := range readings[:100] {
 		readings[i].Device, readings[i].Sensor = keys.Device(plant, line, fmt.Sprintf("%s-%d-%03d", name, scratch, i)), fmt.Sprint(rand.IntN(50))

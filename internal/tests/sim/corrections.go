@@ -273,7 +273,7 @@ func (c *corrector) correct() {
 	if c.setup.storesLate {
 		kind = pick(c.world, kind, "writes late", "overwrites")
 	}
-	var doomed []backend.Erasure
+	var doomed []backend.Deletion
 	var readings []backend.Reading
 	for device := 1 + c.random.IntN(deviceCount-1); device < deviceCount; device += 1 + c.random.IntN(4) {
 		state, from := sensorState{}, 1+c.random.Int64N(correctedTimes)
@@ -291,7 +291,7 @@ func (c *corrector) correct() {
 				state[time], readings = value, append(readings, backend.Reading{Table: correctedTable, Device: deviceKey(device), Sensor: sensorNames()[0], Time: time, Value: value})
 			}
 		}
-		doomed = append(doomed, backend.Erasure{Device: deviceKey(device), Sensor: sensorNames()[0], Windows: []scan.Window{window}})
+		doomed = append(doomed, backend.Deletion{Device: deviceKey(device), Sensor: sensorNames()[0], Windows: []scan.Window{window}})
 	}
 	c.states = append(c.states, next)
 	if c.insist(kind, doomed, readings) {
@@ -300,7 +300,7 @@ func (c *corrector) correct() {
 }
 
 // insist repeats a change, and reports whether that was acknowledged before the run's end.
-func (c *corrector) insist(kind string, doomed []backend.Erasure, readings []backend.Reading) bool {
+func (c *corrector) insist(kind string, doomed []backend.Deletion, readings []backend.Reading) bool {
 	for !c.windingDown {
 		s := c.anyServer()
 		err := c.call(s, func(ctx context.Context, r *router.Router) error {
@@ -315,7 +315,7 @@ func (c *corrector) insist(kind string, doomed []backend.Erasure, readings []bac
 	return false
 }
 
-func (c *corrector) attempt(ctx context.Context, r *router.Router, kind string, doomed []backend.Erasure, readings []backend.Reading) (err error) {
+func (c *corrector) attempt(ctx context.Context, r *router.Router, kind string, doomed []backend.Deletion, readings []backend.Reading) (err error) {
 	var rejections []backend.Rejection
 	switch kind {
 	case "deletes":

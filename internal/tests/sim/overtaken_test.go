@@ -20,7 +20,7 @@ import (
 
 // amend changes device 1's corrected sensor from one time to another, in one of the corrector's ways.
 func (s *scene) amend(through topology.NodeID, kind string, from, to int64) error {
-	doomed := []backend.Erasure{{Device: deviceKey(1), Sensor: sensorNames()[0], Windows: []scan.Window{{From: from, To: to}}}}
+	doomed := []backend.Deletion{{Device: deviceKey(1), Sensor: sensorNames()[0], Windows: []scan.Window{{From: from, To: to}}}}
 	var readings []backend.Reading
 	for time := from; time <= to; time++ {
 		readings = append(readings, backend.Reading{Table: correctedTable, Device: deviceKey(1), Sensor: sensorNames()[0], Time: time})

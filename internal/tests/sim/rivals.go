@@ -16,7 +16,7 @@ func (c *corrector) contend() {
 		next[device] = state
 		c.states = append(c.states, next)
 		if state == nil {
-			doomed := []backend.Erasure{{Device: deviceKey(device), Sensor: sensorNames()[0], Windows: []scan.Window{{From: 1, To: 2}}}}
+			doomed := []backend.Deletion{{Device: deviceKey(device), Sensor: sensorNames()[0], Windows: []scan.Window{{From: 1, To: 2}}}}
 			return func() bool { return c.insist("deletes", doomed, nil) }
 		}
 		var readings []backend.Reading

@@ -23,7 +23,7 @@ func TestReadingsExpireWhileASearchForTextsWaitsForHistory(t *testing.T) {
 	c.WrapDisk = func(disk vfs.FS) vfs.FS {
 		return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, nodetest.SegmentsDir) && stalls.Load() {
-				searching.CompareAndSwap(false, bytes.Contains(debug.Stack(), []byte(").Redact(")))
+				searching.CompareAndSwap(false, bytes.Contains(debug.Stack(), []byte(").EraseTexts(")))
 				<-t.Context().Done()
 			}
 			return nil

@@ -9,8 +9,8 @@ import (
 	"shoal/internal/values/catalog"
 )
 
-// vacateOnOneReplica has sensorA expire, and only one replica drop its device.
-func (w *world) vacateOnOneReplica() {
+// eraseDeviceOnOneReplica has sensorA expire, and only one replica drop its device.
+func (w *world) eraseDeviceOnOneReplica() {
 	r := w.nodes[0].ranges[0]
 	w.cutoff = epoch + 100*second
 	w.correct(sensorA, (&command.Change{Kind: command.ForgetSensors, Table: readingsTable, Span: r.span, Before: w.cutoff}).Encode(nil))
@@ -42,7 +42,7 @@ func expiredDeletion(t *testing.T) (scheduledWorld, *command.Deletion) {
 	doomed := scan.Window{From: epoch, To: epoch + 300*second}
 	d := tombstonesOf(r, sensorA, w.stamp, w.cutoff, doomed)
 	d.Sensors = append(d.Sensors, tombstonesOf(r, sensorID{readingsTable, deviceB, "s"}, w.stamp, w.cutoff, doomed).Sensors...)
-	w.vacateOnOneReplica()
+	w.eraseDeviceOnOneReplica()
 	return w, d
 }
 
@@ -69,7 +69,7 @@ func TestARelianceIsTheSameWhetherOrNotAReplicaHasDroppedAnExpiredDevice(t *test
 		kept := tombstonesOf(r, sensorA, w.stamp, w.cutoff, scan.Window{From: epoch, To: epoch})
 		kept.Table = table
 		terms := command.Terms{Since: w.stamp, Checked: w.stamp, Whole: true, Kept: [][]byte{kept.Encode(nil)}}
-		w.vacateOnOneReplica()
+		w.eraseDeviceOnOneReplica()
 		w.correct(sensorA, command.EncodeForStoring(nil, terms, steady(deviceB, epoch+400*second, 1)))
 		w.compareReplicas()
 	}

@@ -26,9 +26,9 @@ type textSearch struct {
 	again map[namedSensor]bool
 }
 
-// Redact finds the texts that deletions at or below a stamp have left with no reading, and hands propose the commands that empty them.
+// EraseTexts finds the texts that deletions at or below a stamp have left with no reading, and hands propose the commands that empty them.
 // propose must return nil only once this replica has applied the command. It is meant for the range's leader. Any one goroutine may call it.
-func (r *Range) Redact(ctx context.Context, through topology.Stamp, propose func(command []byte) error) error {
+func (r *Range) EraseTexts(ctx context.Context, through topology.Stamp, propose func(command []byte) error) error {
 	// History that is still in Pebble may have a hole.
 	if !r.Corrected() || !r.Sealed().Covers(r.span) {
 		return nil
@@ -37,7 +37,7 @@ func (r *Range) Redact(ctx context.Context, through topology.Stamp, propose func
 	if err != nil {
 		return err
 	}
-	f := redactor{ctx: ctx, r: r, through: through, propose: propose, again: map[namedSensor]bool{}}
+	f := textEraser{ctx: ctx, r: r, through: through, propose: propose, again: map[namedSensor]bool{}}
 	for _, s := range sensors {
 		if err := f.add(s); err != nil {
 			return err
@@ -46,7 +46,7 @@ func (r *Range) Redact(ctx context.Context, through topology.Stamp, propose func
 	if err := f.flush(); err != nil {
 		return err
 	}
-	r.redacted = textSearch{mark, f.again}
+	r.textsSearched = textSearch{mark, f.again}
 	return f.unread
 }
 
@@ -57,7 +57,7 @@ func (r *Range) deletedFrom(ctx context.Context, through topology.Stamp) (sensor
 		return nil, searchMark{}, err
 	}
 	defer v.Close()
-	last, mark := r.redacted, searchMark{through: r.redacted.through, correctedAt: r.correctedAt.Load()}
+	last, mark := r.textsSearched, searchMark{through: r.textsSearched.through, correctedAt: r.correctedAt.Load()}
 	if last.settled && last.correctedAt == mark.correctedAt && len(last.again) == 0 {
 		return nil, last.searchMark, nil
 	}
@@ -76,8 +76,8 @@ func (r *Range) deletedFrom(ctx context.Context, through topology.Stamp) (sensor
 	return sensors, mark, err
 }
 
-// redactor is one run of Redact.
-type redactor struct {
+// textEraser is one run of EraseTexts.
+type textEraser struct {
 	ctx     context.Context
 	r       *Range
 	through topology.Stamp
@@ -90,7 +90,7 @@ type redactor struct {
 	codes int
 }
 
-func (f *redactor) add(s namedSensor) error {
+func (f *textEraser) add(s namedSensor) error {
 	if f.next.Table != s.table || len(f.next.Sensors) >= redactSensors || f.codes >= redactCodes {
 		if err := f.flush(); err != nil {
 			return err
@@ -104,8 +104,8 @@ func (f *redactor) add(s namedSensor) error {
 	return cpu.Yield(f.ctx)
 }
 
-// flush withdraws the codes that have been found, and then redacts those that are still unused.
-func (f *redactor) flush() error {
+// flush withdraws the codes that have been found, and then erases those that are still unused.
+func (f *textEraser) flush() error {
 	found, c := f.next.Sensors, &f.next
 	c.Kind = command.Withdraw
 	if err := f.send(); err != nil {
@@ -130,7 +130,7 @@ func (f *redactor) flush() error {
 	return f.send()
 }
 
-func (f *redactor) send() error {
+func (f *textEraser) send() error {
 	if len(f.next.Sensors) == 0 {
 		return nil
 	}
@@ -140,7 +140,7 @@ func (f *redactor) send() error {
 }
 
 // read visits a sensor's device as it is now, and reports whether that has worked. History that is out of reach must not hold up the other sensors.
-func (f *redactor) read(s namedSensor, visit func(*batch) error) bool {
+func (f *textEraser) read(s namedSensor, visit func(*batch) error) bool {
 	v, err := f.r.Open(Read{Span: keys.Point(s.device), Stamp: noStamp, Task: cpu.From(f.ctx)})
 	if err == nil {
 		defer v.Close()
@@ -153,7 +153,7 @@ func (f *redactor) read(s namedSensor, visit func(*batch) error) bool {
 }
 
 // withdrawnAt returns the stamp of the dictionary that holds a code, or 0.
-func (f *redactor) withdrawnAt(s namedSensor, code int64) (stamp topology.Stamp) {
+func (f *textEraser) withdrawnAt(s namedSensor, code int64) (stamp topology.Stamp) {
 	f.read(s, func(b *batch) error {
 		return b.eachDictionary(b.group.SensorPrefix(s.table, b.Devices()[0], s.name), func(d *group.Dictionary) {
 			if d.Holds(code) {
@@ -165,7 +165,7 @@ func (f *redactor) withdrawnAt(s namedSensor, code int64) (stamp topology.Stamp)
 }
 
 // search returns the codes of a sensor's texts that no reading uses now.
-func (f *redactor) search(s namedSensor) (codes []int64) {
+func (f *textEraser) search(s namedSensor) (codes []int64) {
 	if !f.read(s, func(b *batch) (err error) {
 		codes, err = f.searchIn(b, s)
 		return err
@@ -176,7 +176,7 @@ func (f *redactor) search(s namedSensor) (codes []int64) {
 }
 
 // searchIn is search for a batch of the sensor's device. It notes in the next command which readings it has not counted.
-func (f *redactor) searchIn(b *batch, s namedSensor) ([]int64, error) {
+func (f *textEraser) searchIn(b *batch, s namedSensor) ([]int64, error) {
 	unused, err := b.listTexts(s)
 	if err != nil || unused.count == 0 {
 		return nil, err

@@ -41,7 +41,7 @@ func (a *appender) applyRedaction(stamp topology.Stamp, encoded []byte) (command
 		case c.Kind == command.Withdraw && d.Withdrawn == 0:
 			err = a.withdraw(correctedSensor{table: c.Table, name: named.Sensor}, prefix, d, stamp)
 		case c.Kind == command.Redact && d.Withdrawn == named.Withdrawn:
-			err = a.redact(prefix, named.Codes)
+			err = a.eraseTexts(prefix, named.Codes)
 		}
 		if err != nil {
 			return command.Result{}, err
@@ -68,7 +68,7 @@ func (a *appender) withdraw(s correctedSensor, prefix []byte, d *group.Dictionar
 	return nil
 }
 
-func (a *appender) redact(prefix []byte, codes []int64) error {
+func (a *appender) eraseTexts(prefix []byte, codes []int64) error {
 	for len(codes) > 0 {
 		d, err := a.r.findDictionary(prefix, codes[0])
 		if err != nil {

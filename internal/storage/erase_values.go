@@ -30,8 +30,8 @@ func (s *Store) erasableBelow(floor topology.Stamp) topology.Stamp {
 	return floor - min(floor, s.erasePeriod()/10)
 }
 
-// erasure is how far a range has got with that.
-type erasure struct {
+// valueErasure is how far a range has got with that.
+type valueErasure struct {
 	through topology.Stamp
 	// change is the number of the first change whose checkpoint may be built on.
 	change uint64
@@ -39,8 +39,8 @@ type erasure struct {
 	inherited bool
 }
 
-// erase blanks what has been deleted, if that is due, and has the range saved whole.
-func (r *Range) erase() {
+// eraseValues blanks what has been deleted, if that is due, and has the range saved whole.
+func (r *Range) eraseValues() {
 	s, through := r.store, r.store.erasableBelow(r.horizon)
 	if through < r.erased.through+s.erasePeriod() || s.options.Volatile || r.damage != nil || !r.sealed.Covers(r.span) {
 		return

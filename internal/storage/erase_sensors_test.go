@@ -30,7 +30,7 @@ var sensorA = sensorID{readingsTable, deviceA, "s"}
 // reclaim applies what a range finds to free, and returns the commands.
 func reclaim(t *testing.T, r *Range, through, stamp topology.Stamp) (commands [][]byte) {
 	t.Helper()
-	check(t, r.Reclaim(t.Context(), through, func(encoded []byte) error {
+	check(t, r.EraseSensors(t.Context(), through, func(encoded []byte) error {
 		commands = append(commands, encoded)
 		if result := apply(r, stamp, encoded); result.Status != command.Done {
 			return fmt.Errorf("a Reclaim answered %+v", result)
@@ -290,7 +290,7 @@ func TestAViewThatIsOpenAcrossAReclaimFailsRatherThanMissItsReadings(t *testing.
 	defer view.Close()
 	r.store.corrections.SetLimit(0)
 	r.Apply(3, tombstonesOf(r, id, 2, math.MinInt64, corrections.EveryTime).Encode(nil))
-	check(t, r.Reclaim(t.Context(), 3, func(encoded []byte) error {
+	check(t, r.EraseSensors(t.Context(), 3, func(encoded []byte) error {
 		r.Apply(4, encoded)
 		return nil
 	}))

@@ -39,7 +39,7 @@ func (a *appender) applyReclamation(stamp topology.Stamp, encoded []byte) (comma
 		if gone[a.group] == nil {
 			gone[a.group] = map[group.Sensor]bool{}
 		}
-		if err = a.reclaimSensor(stamp, c, named, gone[a.group]); err != nil {
+		if err = a.eraseSensor(stamp, c, named, gone[a.group]); err != nil {
 			break
 		}
 	}
@@ -52,8 +52,8 @@ func (a *appender) applyReclamation(stamp topology.Stamp, encoded []byte) (comma
 	return status(command.Done), err
 }
 
-// reclaimSensor acts on a sensor of the current device. It adds the layers that are to leave memory to gone.
-func (a *appender) reclaimSensor(stamp topology.Stamp, c *command.Reclamation, named command.Reclaimed, gone map[group.Sensor]bool) error {
+// eraseSensor acts on a sensor of the current device. It adds the layers that are to leave memory to gone.
+func (a *appender) eraseSensor(stamp topology.Stamp, c *command.Reclamation, named command.Reclaimed, gone map[group.Sensor]bool) error {
 	r, g := a.r, a.group
 	s, err := a.loadCorrections(c.Table, named.Sensor)
 	if err != nil || s.Deleted == 0 || s.Changed != named.Changed {

@@ -14,8 +14,8 @@ import (
 
 // What a DELETE on readings is charged for a sensor and for a window, with their tombstones.
 const (
-	erasureBytes = 160
-	windowBytes  = 48
+	deletionBytes = 160
+	windowBytes   = 48
 )
 
 type sensorNames [catalog.TimeColumn]types.Value
@@ -23,12 +23,12 @@ type sensorNames [catalog.TimeColumn]types.Value
 // Count is a number of readings, by whether their table's retention hides them.
 type Count struct{ Shown, Hidden int64 }
 
-// Erasures collects the rows of a DELETE's query, and counts their readings.
-type Erasures struct {
+// Deletions collects the rows of a DELETE's query, and counts their readings.
+type Deletions struct {
 	Statement Statement
 	// Only has the devices whose rows count, unless it is nil.
 	Only map[keys.Key]bool
-	List []backend.Erasure
+	List []backend.Deletion
 	// readings counts those of each device.
 	readings map[keys.Key]Count
 	// Cutoff is the time below which the table's retention hides readings. No window spans it.
@@ -37,7 +37,7 @@ type Erasures struct {
 }
 
 // Add takes rows that each have a sensor, a window and a count.
-func (e *Erasures) Add(rows [][]types.Value) error {
+func (e *Deletions) Add(rows [][]types.Value) error {
 	if e.positions == nil {
 		e.positions, e.readings = map[sensorNames]int{}, map[keys.Key]Count{}
 	}
@@ -45,11 +45,11 @@ func (e *Erasures) Add(rows [][]types.Value) error {
 		names, bytes := sensorNames(row), windowBytes
 		position, known := e.positions[names]
 		if !known {
-			added := backend.Erasure{Device: keys.Device(row[0].Text(), row[1].Text(), row[2].Text()), Sensor: row[catalog.SensorColumn].Text()}
+			added := backend.Deletion{Device: keys.Device(row[0].Text(), row[1].Text(), row[2].Text()), Sensor: row[catalog.SensorColumn].Text()}
 			if e.Only != nil && !e.Only[added.Device] {
 				continue
 			}
-			position, e.List, bytes = len(e.List), append(e.List, added), bytes+erasureBytes+len(added.Device)+len(added.Sensor)
+			position, e.List, bytes = len(e.List), append(e.List, added), bytes+deletionBytes+len(added.Device)+len(added.Sensor)
 			e.positions[names] = position
 		}
 		if err := e.Statement.Charge(bytes); err != nil {
@@ -67,7 +67,7 @@ func (e *Erasures) Add(rows [][]types.Value) error {
 	return nil
 }
 
-func (e *Erasures) count(device keys.Key, time, readings int64) {
+func (e *Deletions) count(device keys.Key, time, readings int64) {
 	count := e.readings[device]
 	if time < e.Cutoff {
 		count.Hidden += readings
@@ -78,8 +78,8 @@ func (e *Erasures) count(device keys.Key, time, readings int64) {
 }
 
 // Sort orders the sensors and their windows. A join may have returned one reading several times.
-func (e *Erasures) Sort() {
-	slices.SortFunc(e.List, func(a, b backend.Erasure) int { return cmp.Compare(a.Device, b.Device) })
+func (e *Deletions) Sort() {
+	slices.SortFunc(e.List, func(a, b backend.Deletion) int { return cmp.Compare(a.Device, b.Device) })
 	for i := range e.List {
 		windows := e.List[i].Windows
 		slices.SortFunc(windows, func(a, b scan.Window) int { return cmp.Compare(a.From, b.From) })
@@ -93,7 +93,7 @@ func (e *Erasures) Sort() {
 }
 
 // ReadingsExcept counts the readings of all devices but some. It follows Sort.
-func (e *Erasures) ReadingsExcept(devices map[keys.Key]bool) (total Count) {
+func (e *Deletions) ReadingsExcept(devices map[keys.Key]bool) (total Count) {
 	for device, count := range e.readings {
 		if !devices[device] {
 			total.Shown, total.Hidden = total.Shown+count.Shown, total.Hidden+count.Hidden

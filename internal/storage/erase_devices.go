@@ -16,7 +16,7 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// mostExamined bounds the groups that one call of vacate looks into. Each costs a seek for
+// mostExamined bounds the groups that one call of eraseDevices looks into. Each costs a seek for
 // every device that has no sensor.
 const mostExamined = 2
 
@@ -62,18 +62,18 @@ func (r *Range) SmallSpans() (spans []keys.Span) {
 	return append(spans, keys.Span{Start: start, End: r.span.End})
 }
 
-// vacate drops some of the devices that have neither readings nor rows. No command or query
+// eraseDevices drops some of the devices that have neither readings nor rows. No command or query
 // can tell such a device from one that never was, so each replica goes at its own pace.
-func (r *Range) vacate() {
+func (r *Range) eraseDevices() {
 	for turns, examined := len(r.groups), 0; turns > 0 && examined < mostExamined; turns-- {
-		r.lastVacated = (r.lastVacated + 1) % len(r.groups)
-		g := r.groups[r.lastVacated].Group
+		r.lastExamined = (r.lastExamined + 1) % len(r.groups)
+		g := r.groups[r.lastExamined].Group
 		if g.Occupied {
 			continue
 		}
 		examined++
 		if kept := r.occupants(g, group.Expiry{}); len(kept) < len(g.Current().Names) {
-			r.replaceGroup(r.lastVacated, g.Part(kept, group.Expiry{}, &r.appender.writer))
+			r.replaceGroup(r.lastExamined, g.Part(kept, group.Expiry{}, &r.appender.writer))
 			r.publish()
 		}
 	}

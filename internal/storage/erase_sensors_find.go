@@ -22,10 +22,10 @@ const reclaimItems, reclaimRowBytes = 2048, 1 << 20
 // Corrected reports whether anything has been deleted from the range, or backfilled into it.
 func (r *Range) Corrected() bool { return r.published.Load().corrected }
 
-// Reclaim finds what deletions at or below a stamp have left in memory and in rows: sensors with no
+// EraseSensors finds what deletions at or below a stamp have left in memory and in rows: sensors with no
 // reading, dictionaries that no reading uses, and expired tombstones. It hands propose the commands that
 // free those, and is meant for the range's leader. Any one goroutine may call it, and calling it often is cheap.
-func (r *Range) Reclaim(ctx context.Context, through topology.Stamp, propose func(command []byte) error) error {
+func (r *Range) EraseSensors(ctx context.Context, through topology.Stamp, propose func(command []byte) error) error {
 	if !r.Corrected() {
 		return nil
 	}
@@ -34,10 +34,10 @@ func (r *Range) Reclaim(ctx context.Context, through topology.Stamp, propose fun
 		return err
 	}
 	defer v.Close()
-	f, next := reclaimFinder{through: through, propose: propose}, map[*group.Group]searchMark{}
+	f, next := sensorEraser{through: through, propose: propose}, map[*group.Group]searchMark{}
 	err = v.Batches(func(visited scan.Batch) error {
 		b := visited.(*batch)
-		mark, correctedAt := r.reclaimed[b.group], b.group.CorrectedAt.Load()
+		mark, correctedAt := r.sensorsSearched[b.group], b.group.CorrectedAt.Load()
 		if !mark.settled || mark.correctedAt != correctedAt {
 			if err := f.searchGroup(ctx, b, mark.through); err != nil {
 				return err
@@ -51,7 +51,7 @@ func (r *Range) Reclaim(ctx context.Context, through topology.Stamp, propose fun
 		return nil
 	})
 	if err == nil {
-		r.reclaimed, err = next, f.flush()
+		r.sensorsSearched, err = next, f.flush()
 	}
 	return cmp.Or(err, f.unread)
 }
@@ -65,8 +65,8 @@ type searchMark struct {
 	correctedAt uint64
 }
 
-// reclaimFinder is one run of Reclaim.
-type reclaimFinder struct {
+// sensorEraser is one run of EraseSensors.
+type sensorEraser struct {
 	through topology.Stamp
 	propose func([]byte) error
 	// found says that the current group has something to free, and waiting that it has a later deletion.
@@ -79,7 +79,7 @@ type reclaimFinder struct {
 }
 
 // searchGroup looks at the sensors whose last deletion is above done.
-func (f *reclaimFinder) searchGroup(ctx context.Context, b *batch, done topology.Stamp) error {
+func (f *sensorEraser) searchGroup(ctx context.Context, b *batch, done topology.Stamp) error {
 	f.found, f.waiting = false, false
 	for _, layers := range b.view.contents.tables {
 		if !keyspace.IsLayerTable(layers) {
@@ -107,7 +107,7 @@ func (f *reclaimFinder) searchGroup(ctx context.Context, b *batch, done topology
 	return nil
 }
 
-func (f *reclaimFinder) searchSensor(b *batch, table catalog.TableID, device int, sensor string, c *corrections.Row, rowBytes int) error {
+func (f *sensorEraser) searchSensor(b *batch, table catalog.TableID, device int, sensor string, c *corrections.Row, rowBytes int) error {
 	newest := make([]int64, len(c.Layers))
 	for layer := range newest {
 		newest[layer] = math.MinInt64
@@ -141,7 +141,7 @@ func (f *reclaimFinder) searchSensor(b *batch, table catalog.TableID, device int
 	return err
 }
 
-func (f *reclaimFinder) add(b *batch, table catalog.TableID, named command.Reclaimed, rowBytes int) error {
+func (f *sensorEraser) add(b *batch, table catalog.TableID, named command.Reclaimed, rowBytes int) error {
 	if f.next.Table != table || f.items+len(named.Dictionaries) >= reclaimItems || f.rowBytes >= reclaimRowBytes {
 		if err := f.flush(); err != nil {
 			return err
@@ -152,7 +152,7 @@ func (f *reclaimFinder) add(b *batch, table catalog.TableID, named command.Recla
 	return nil
 }
 
-func (f *reclaimFinder) flush() error {
+func (f *sensorEraser) flush() error {
 	if len(f.next.Sensors) == 0 {
 		return nil
 	}

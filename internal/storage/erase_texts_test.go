@@ -27,7 +27,7 @@ func rangeWithDeletedText(t *testing.T) (*world, *Range) {
 
 // redactAfter applies at stamp 9 what a range finds, with a step before each command.
 func redactAfter(t *testing.T, r *Range, before func(command.Kind)) {
-	check(t, r.Redact(t.Context(), 2, func(encoded []byte) error {
+	check(t, r.EraseTexts(t.Context(), 2, func(encoded []byte) error {
 		before(must(command.KindOf(encoded)))
 		r.Apply(9, encoded)
 		return nil
@@ -108,7 +108,7 @@ func restoreTexts(t *testing.T, original *Range, stamp topology.Stamp) *Range {
 
 func expectToErase(t *testing.T, r *Range) {
 	settledDisk(t, r)
-	check(t, r.Redact(t.Context(), restoredAt+1, func(encoded []byte) error {
+	check(t, r.EraseTexts(t.Context(), restoredAt+1, func(encoded []byte) error {
 		r.Apply(restoredAt+2, encoded)
 		return nil
 	}))
