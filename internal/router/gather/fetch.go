@@ -31,7 +31,7 @@ const (
 // job is what makes a fetch a read or a write.
 type job interface {
 	// ask sends calls for keys that no call is expected to cover.
-	ask(ctx context.Context, unasked tiling.SpanSet) error
+	ask(ctx context.Context, unasked tiling.SpanSet, now time.Duration) error
 	// answer takes the reply to a call.
 	answer(answered *call, reply []byte) error
 	// overdue reports whether the trouble has lasted too long.
@@ -111,7 +111,11 @@ func (e *fetch) at(now time.Duration) *choose.Request {
 	return &e.request
 }
 
-func (e *fetch) runErrands() { e.Run(&e.request) }
+func (e *fetch) runErrands() {
+	if len(e.request.Errands) > 0 {
+		e.Run(&e.request)
+	}
+}
 
 // run returns nil once the tiling is complete. Waits that no reply explains are of the given kind.
 func (e *fetch) run(ctx context.Context, work job, kind waits.Kind) error {
@@ -152,7 +156,7 @@ func (e *fetch) run(ctx context.Context, work job, kind waits.Kind) error {
 			e.startRound(now)
 		}
 		e.again = false
-		if err := work.ask(ctx, e.findUnasked()); err != nil || e.tiling.Complete() {
+		if err := work.ask(ctx, e.findUnasked(), now); err != nil || e.tiling.Complete() {
 			return err
 		}
 		if e.unsendable != nil {

@@ -83,7 +83,7 @@ func (j *readJob) begin(g *Gatherer, chooser choose.Chooser, read *Read) {
 	j.snapshot, j.part, j.result, j.ticket = read.Snapshot, read.Part, read.Result, read.Ticket
 }
 
-func (j *readJob) ask(ctx context.Context, unasked tiling.SpanSet) error {
+func (j *readJob) ask(ctx context.Context, unasked tiling.SpanSet, now time.Duration) error {
 	query, plan := &j.read.Query, &j.read.Plan
 	if query.Ordered && (len(unasked) == 0 || unasked[0].Start != j.tiling.Missing[0].Start) {
 		return nil
@@ -91,7 +91,7 @@ func (j *readJob) ask(ctx context.Context, unasked tiling.SpanSet) error {
 	j.turnToSetback()
 	// A read that needs further pages after so much work is no cheap one.
 	query.Costly = query.Costly || j.work >= cpu.CheapWork && !j.inTrouble() && j.request.Hedges == 0
-	j.makePlan(unasked)
+	j.makePlan(unasked, now)
 	var inline *choose.Share
 	for i := range plan.Shares {
 		share := &plan.Shares[i]
@@ -107,19 +107,19 @@ func (j *readJob) ask(ctx context.Context, unasked tiling.SpanSet) error {
 	}
 	if inline == nil {
 		// A read that no replica has room for is refused without a pause.
-		if j.verdict.overloaded() && len(j.calls) == 0 && j.settled(j.now()) {
+		if j.verdict.overloaded() && len(j.calls) == 0 && j.settled(now) {
 			return j.verdict.err
 		}
 		return nil
 	}
 	j.again = true
-	j.noteAttempt(j.now())
+	j.noteAttempt(now)
 	return j.config.ServeInline(ctx, query, inline.Pieces, j.useInline)
 }
 
 // makePlan uses up spans. An ordered read gets one request, for leading keys, though its first plan counts all its ranges.
-func (j *readJob) makePlan(spans []keys.Span) {
-	read, now, full := &j.read, j.now(), false
+func (j *readJob) makePlan(spans []keys.Span, now time.Duration) {
+	read, full := &j.read, false
 	for read.Plan.Reset(); len(spans) > 0; {
 		j.at(now)
 		j.chooser.Cut(read, spans)
@@ -133,6 +133,7 @@ func (j *readJob) makePlan(spans []keys.Span) {
 			break
 		}
 		full = full || !j.place(now) && read.Query.Ordered
+		j.runErrands()
 	}
 	read.Ranges, read.Direct = cmp.Or(read.Ranges, read.Plan.Ranges), read.Direct || j.stalls > 0
 	j.chooser.Regroup(read)
@@ -140,7 +141,6 @@ func (j *readJob) makePlan(spans []keys.Span) {
 
 // place reports whether it added the keys that were cut last to the plan.
 func (j *readJob) place(now time.Duration) bool {
-	defer j.runErrands()
 	read, plan, part := &j.read, &j.read.Plan, &j.read.Plan.Next
 	span, described := part.Pieces[0].Span, part.Entry.Range
 	part.Lane, read.Refused = j.laneOf(part), j.verdict.overloaded()

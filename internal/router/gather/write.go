@@ -104,14 +104,13 @@ func (g *Gatherer) Write(ctx context.Context, chooser choose.Chooser, j *Write, 
 	return err
 }
 
-func (j *Write) ask(_ context.Context, unasked tiling.SpanSet) error {
+func (j *Write) ask(_ context.Context, unasked tiling.SpanSet, now time.Duration) error {
 	if j.noRoom != nil {
 		if slices.ContainsFunc(j.calls, func(c *call) bool { return !c.stalled }) {
 			return nil
 		}
 		return j.noRoom
 	}
-	now := j.now()
 	inFlight := len(j.calls)
 	for _, c := range j.calls {
 		if j.Large {
