@@ -165,15 +165,16 @@ func (d *direct) cheapest(r *Read, choice *Choice, except topology.NodeID, sprea
 	}
 	onDemand, work := d.Range(entry.Range).onDemand.Load(), d.Work(r.Query.Fragment).Get()
 	for _, member := range entry.Range.Replicas {
-		if member.Node == except || !d.mayRead(r, member.Node) {
+		seen := d.Peers.Of(member.Node)
+		if member.Node == except || r.Tried.has(member.Node, r.key()) || d.isDown(r.Request, member.Node, &seen, false) {
 			continue
 		}
-		if !r.Query.Heavy && d.Peers.Full(member.Node, r.Now, work > 0 && work < cpu.CheapWork/2) {
+		if !r.Query.Heavy && seen.Congested(r.Now) && d.Peers.Full(member.Node, r.Now, work > 0 && work < cpu.CheapWork/2) {
 			choice.Full = member.Node
 			continue
 		}
 		// Chance spreads a hot range's reads over the nodes that are about as quick.
-		cost := d.Peers.Of(member.Node).Cost(r.Now, work)
+		cost := seen.Cost(r.Now, work)
 		cost += time.Duration(d.Random() % uint64(cost))
 		// Where hubs are many, a new hot spot's first reads would all meet at the leader.
 		if onDemand && member.Node == entry.Leader() && d.currentStanding() == nil {

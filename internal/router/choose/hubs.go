@@ -60,7 +60,7 @@ func (h *hubs) pick(r *Request, key keys.Key, light bool) Choice {
 			break
 		}
 		seen := h.Peers.Of(hub)
-		if seen.Suspected && h.isDown(r, hub, false) {
+		if seen.Suspected && h.isDown(r, hub, &seen, false) {
 			continue
 		}
 		switch considered++; {

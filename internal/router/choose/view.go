@@ -138,22 +138,23 @@ func (v *View) probe(r *Request, node topology.NodeID, about keys.Span) {
 	}
 }
 
-// isDown reports whether a node is taken to be. It is then probed, and cleared as soon as it answers.
-func (v *View) isDown(r *Request, node topology.NodeID, wary bool) bool {
-	if node == v.Node {
-		return false
-	}
-	seen := v.Peers.Of(node)
-	down := seen.Down(r.Now, wary)
+// isDown reports whether a node, of which so much has been seen, is taken to be. It is then probed, and cleared as soon as it answers.
+func (v *View) isDown(r *Request, node topology.NodeID, seen *peers.Peer, wary bool) bool {
+	down := node != v.Node && seen.Down(r.Now, wary)
 	if down && seen.ProbeDue(r.Now) {
 		v.probe(r, node, keys.Span{})
 	}
 	return down
 }
 
-// mayRead reports whether a node is still worth asking for the keys that were cut last.
+// mayAsk reports whether a node is still worth asking for a key.
+func (v *View) mayAsk(r *Request, node topology.NodeID, key keys.Key, wary bool) bool {
+	return !r.Tried.has(node, key) && (node == v.Node || !v.isDown(r, node, new(v.Peers.Of(node)), wary))
+}
+
+// mayRead is mayAsk for the keys that were cut last.
 func (v *View) mayRead(r *Read, node topology.NodeID) bool {
-	return !r.Tried.has(node, r.key()) && !v.isDown(r.Request, node, false)
+	return v.mayAsk(r.Request, node, r.key(), false)
 }
 
 func (r *Read) key() keys.Key { return r.Plan.Next.Pieces[0].Span.Start }

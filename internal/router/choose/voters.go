@@ -27,7 +27,7 @@ func (d *direct) PickLeader(r *Request, key keys.Key, entry directory.Entry) Cho
 	}
 	// A command that is sent to a dead node leaves its outcome unknown, so this is wary.
 	usable := func(node topology.NodeID) bool {
-		return node != 0 && !r.Tried.has(node, key) && !d.isDown(r, node, true)
+		return node != 0 && d.mayAsk(r, node, key, true)
 	}
 	if leader := entry.Leader(); usable(leader) {
 		return Choice{Node: leader, Forward: leader == r.detour}

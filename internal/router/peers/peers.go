@@ -116,13 +116,16 @@ func (p Peer) ProbeDue(now time.Duration) bool {
 	return p.probedAt == 0 || now-p.probedAt >= min(max(minProbeGap, (p.probedAt-cmp.Or(p.probedSince, p.probedAt))/2, 4*p.RoundTrip(now)), maxProbeGap)
 }
 
+// Congested reports whether a window bounds the reads to the node. Otherwise it is not Full.
+func (p Peer) Congested(now time.Duration) bool { return now < p.window.until }
+
 // OwesEcho reports whether the node has been probed since it was last heard from.
 func (p Peer) OwesEcho() bool { return p.probedSince != 0 }
 
 // SilentFor reports whether the node has left probes unanswered for so long. One that was lately
 // overloaded has a reason to.
 func (p Peer) SilentFor(now, length time.Duration) bool {
-	return p.OwesEcho() && now-p.probedSince >= length && p.window.until <= now
+	return p.OwesEcho() && now-p.probedSince >= length && !p.Congested(now)
 }
 
 // sample takes a delay, and the node's own word of how long a read would wait there.
