@@ -70,3 +70,19 @@ func TestAReplyClearsASuspect(t *testing.T) {
 		t.Error("a reply did not clear the node")
 	}
 }
+
+// A node that was paused has the call from before its pause, and the one from after.
+func TestALongScanOfAnyCallLetsAReadTurnToAnotherRangesOutage(t *testing.T) {
+	lost, scanned := keys.Point(keys.Device("p", "l", "d1")), keys.Point(keys.Device("p", "l", "d3"))
+	g, j := newGatherer(), new(readJob)
+	j.begin(g, g.view.ForRead(false), &Read{Spans: []keys.Span{lost, scanned}})
+	j.trouble, j.setbacks = scanned, []setback{{span: lost}}
+	j.calls = []*call{{node: 2, spans: []keys.Span{scanned}}, {node: 2, spans: []keys.Span{scanned}}}
+	if j.turnToSetback(); j.trouble != scanned {
+		t.Errorf("with no scan confirmed, the read turned to %s", j.trouble)
+	}
+	j.calls[1].long = true
+	if j.turnToSetback(); j.trouble != lost {
+		t.Errorf("the read still waits for %s, which is being scanned", j.trouble)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/router/tiling"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -53,8 +54,7 @@ func (j *readJob) turnToSetback() {
 	j.trouble, j.troubleSince = next.span, max(next.since, j.resumedAt)
 }
 
-// isScanned reports whether a node has long been working on a key.
+// isScanned reports whether a node has long been working on a key. One that has woken may have several calls for it, of which only one was probed.
 func (j *readJob) isScanned(key keys.Key) bool {
-	c := j.callFor(key)
-	return c != nil && c.long
+	return slices.ContainsFunc(j.calls, func(c *call) bool { return c.long && !c.stalled && tiling.SpanSet(c.spans).Contains(key) })
 }
