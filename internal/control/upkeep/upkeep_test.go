@@ -12,10 +12,12 @@ import (
 	"time"
 
 	"shoal/internal/control/upkeep"
+	"shoal/internal/system/wait"
 )
 
-// start returns a function that stops the runner, and waits for it.
+// start returns a function that stops the runner, and waits for it. It starts at a tick of every period, so that rounds can be counted.
 func start(t *testing.T, r *upkeep.Runner) (stop func()) {
+	time.Sleep(wait.UntilTick(time.Minute))
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan struct{})
 	go func() {
