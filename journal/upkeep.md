@@ -41,6 +41,6 @@ Calls between parts go one way. The only state that flows back is the archiver's
 
 ## Words that stayed
 
-- A merge's right range is still *frozen*. That is the name of two commands in the log, and of fields in the recovery's messages,
-  which gob matches by name. Renaming only the rest would give one thing two names. The plain verbs that I tried (park, yield, resume, fence) all mean something else here.
-- `Purged`, `Reclaim`, `Redact` and a backup's `outline` are names in stored formats too.
+- A merge's right range is now *merge-locked*. The plain verbs that I tried (park, yield, resume, fence) all mean something else here.
+  `recovery.Copy` keeps its fields `Frozen` and `Thawing`, since gob matches them by name with the last release's.
+- `Purged`, `Reclaim`, `Redact` and a backup's `outline` are names in stored formats.

@@ -94,7 +94,7 @@ func (b *Balancer) serveOrder(ctx context.Context, request order) (verdict, erro
 		return verdict{}, err
 	case refusal.Reason == replica.NotLeader || refusal.Reason == replica.NoReplica:
 		return verdict{notLeader, refusal.Leader}, nil
-	case refusal.Reason == replica.Busy || refusal.Reason == replica.Frozen:
+	case refusal.Reason == replica.Busy || refusal.Reason == replica.Merging:
 		return verdict{Outcome: busy}, nil
 	case refusal.Reason == replica.Stale:
 		return verdict{Outcome: stale}, nil

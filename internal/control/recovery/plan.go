@@ -29,7 +29,7 @@ type Copy struct {
 	Broken bool
 	// Diverged says that its history and some other member's are known to differ.
 	Diverged bool
-	// Absorbs, Frozen and Thawing say how it stands in merges, as in replica.RangeStatus.
+	// Absorbs, Frozen and Thawing say how it stands in merges. The last two are the names on the wire of replica.RangeStatus.MergeLocked and Unlocking.
 	Absorbs         []topology.RangeID
 	Frozen, Thawing bool
 
@@ -84,8 +84,8 @@ type Plan struct {
 	newest []piece
 	// awaited holds the ranges that their left neighbours may yet absorb. They are left alone until that is decided.
 	awaited map[topology.RangeID]bool
-	// thaw lists the ranges that have a majority, and are frozen for a merge that their left neighbours have forgotten.
-	thaw []Copy
+	// unlock lists the ranges that have a majority, and are locked for a merge that their left neighbours have forgotten.
+	unlock []Copy
 	// halt lists the replicas that must stop committing before their ranges are revived.
 	halt []Copy
 	// splitting says that some range has a majority, and has yet to apply a split whose pieces may need reviving.
@@ -136,7 +136,7 @@ func makePlan(lost []topology.NodeID, found *survey) Plan {
 	for described, pieces := range leftovers {
 		plan.addLeftover(described, pieces, byRange)
 	}
-	plan.thaw = slices.DeleteFunc(plan.thaw, func(c Copy) bool { return plan.awaited[c.Range.ID] })
+	plan.unlock = slices.DeleteFunc(plan.unlock, func(c Copy) bool { return plan.awaited[c.Range.ID] })
 	slices.SortFunc(plan.Revive, inKeyOrder)
 	return plan
 }
@@ -152,9 +152,9 @@ func (plan *Plan) add(held []Copy) {
 		plan.awaited[right] = true
 	}
 	if slices.ContainsFunc(held, func(c Copy) bool { return c.Thawing && c.sameDescription(best) }) {
-		thawed := *best.Range
-		thawed.Generation++
-		plan.known = append(plan.known, &thawed)
+		unlocked := *best.Range
+		unlocked.Generation++
+		plan.known = append(plan.known, &unlocked)
 	}
 	members := membersOf(best.Range, held)
 	halting := slices.ContainsFunc(members, func(c Copy) bool { return c.Halted })
@@ -167,7 +167,7 @@ func (plan *Plan) add(held []Copy) {
 			plan.halt = append(plan.halt, slices.DeleteFunc(members, func(c Copy) bool { return c.Halted })...)
 		}
 	case best.Frozen:
-		plan.thaw = append(plan.thaw, best)
+		plan.unlock = append(plan.unlock, best)
 	}
 }
 

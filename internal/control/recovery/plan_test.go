@@ -36,20 +36,20 @@ func neighbours() (left, right *topology.Range) {
 		&topology.Range{ID: 4, Generation: 7, Span: keys.Span{Start: cut, End: keys.Max}, Replicas: voters}
 }
 
-func TestOnlyAMergeThatWasForgottenIsThawed(t *testing.T) {
+func TestOnlyAMergeThatWasForgottenIsUnlocked(t *testing.T) {
 	left, right := neighbours()
 	for _, absorbs := range [][]topology.RangeID{nil, {right.ID}} {
 		plan := makePlan(nil, &survey{copies: []Copy{
 			{Range: left, Node: 1, Complete: true, Absorbs: absorbs},
 			{Range: right, Node: 1, Complete: true, Frozen: true}, {Range: right, Node: 2, Complete: true, Frozen: true},
 		}})
-		if len(plan.thaw)+len(absorbs) != 1 {
-			t.Errorf("beside a range that absorbs %v, the plan thaws %+v", absorbs, plan.thaw)
+		if len(plan.unlock)+len(absorbs) != 1 {
+			t.Errorf("beside a range that absorbs %v, the plan unlocks %+v", absorbs, plan.unlock)
 		}
 	}
 }
 
-func TestAThawInAnyLogIsKnownToTheLeftNeighbour(t *testing.T) {
+func TestAnUnlockInAnyLogIsKnownToTheLeftNeighbour(t *testing.T) {
 	left, right := neighbours()
 	survivor := Copy{Range: left, Node: 1, Absorbs: []topology.RangeID{right.ID}}
 	plan := makePlan(nil, &survey{copies: []Copy{survivor, {Range: right, Node: 1, Frozen: true}, {Range: right, Node: 2, Frozen: true, Thawing: true}}})

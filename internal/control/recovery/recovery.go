@@ -39,7 +39,7 @@ const (
 	kindRevive
 	kindSalvage
 	kindHistory
-	kindThaw
+	kindUnlockMerge
 	kindAdopt
 	kindHalt
 	kindRunning
@@ -122,8 +122,8 @@ func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows
 		}
 		return true, err
 	})
-	serveStep(s, kindThaw, func(ctx context.Context, frozen topology.Range) (bool, error) {
-		return true, host.Change(ctx, frozen.ID, replica.Thaw{Generation: frozen.Generation})
+	serveStep(s, kindUnlockMerge, func(ctx context.Context, locked topology.Range) (bool, error) {
+		return true, host.Change(ctx, locked.ID, replica.UnlockMerge{Generation: locked.Generation})
 	})
 	serveStep(s, kindHalt, func(_ context.Context, id topology.RangeID) (bool, error) {
 		host.Halt(id)
@@ -264,7 +264,7 @@ func (s service) spreadView(ctx context.Context) error {
 // it into ranges that need reviving too, or merge it with one that then does not.
 // Two surveys must agree on a range, since one that falls within a split sees pieces that only seem to lack a majority.
 func (s service) reviveData(ctx context.Context, lost []topology.NodeID, done *Plan) error {
-	var earlier, frozenEarlier []Copy
+	var earlier, lockedEarlier []Copy
 	for range maxPasses {
 		found, err := s.survey(ctx, lost)
 		if err != nil {
@@ -288,15 +288,15 @@ func (s service) reviveData(ctx context.Context, lost []topology.NodeID, done *P
 				s.halt(ctx, running)
 			}
 		}
-		for _, frozen := range plan.thaw {
-			if slices.ContainsFunc(frozenEarlier, frozen.sameDescription) {
-				s.thaw(ctx, frozen.Range)
+		for _, locked := range plan.unlock {
+			if slices.ContainsFunc(lockedEarlier, locked.sameDescription) {
+				s.unlock(ctx, locked.Range)
 			}
 		}
-		if len(plan.Revive)+len(plan.thaw) == 0 && !plan.splitting || err != nil && len(done.Revive) == before {
+		if len(plan.Revive)+len(plan.unlock) == 0 && !plan.splitting || err != nil && len(done.Revive) == before {
 			return err
 		}
-		if earlier, frozenEarlier = plan.Revive, plan.thaw; !wait.Sleep(ctx, passPause) {
+		if earlier, lockedEarlier = plan.Revive, plan.unlock; !wait.Sleep(ctx, passPause) {
 			return context.Cause(ctx)
 		}
 	}
@@ -310,12 +310,12 @@ func (s service) halt(ctx context.Context, running Copy) {
 	_, _ = callStep(ctx, s, running.Node, kindHalt, running.Range.ID)
 }
 
-// thaw asks each member in turn, since only the leader can. If none does, the next survey shows that.
-func (s service) thaw(ctx context.Context, frozen *topology.Range) {
+// unlock asks each member in turn, since only the leader can. If none does, the next survey shows that.
+func (s service) unlock(ctx context.Context, locked *topology.Range) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	for _, member := range frozen.Replicas {
-		if _, err := callStep(ctx, s, member.Node, kindThaw, *frozen); err == nil {
+	for _, member := range locked.Replicas {
+		if _, err := callStep(ctx, s, member.Node, kindUnlockMerge, *locked); err == nil {
 			return
 		}
 	}

@@ -118,7 +118,7 @@ func (s service) list(ctx context.Context, q question) (holdings, error) {
 		holed := storage.IsHoled(r.Data)
 		c := Copy{Range: r.Range, Node: held.Node, LastTerm: r.LastTerm, LastIndex: r.LastIndex, Complete: r.Complete && !holed, OutOfDate: r.Lost, Broken: r.Broken, Diverged: len(r.Diverged) > 0}
 		c.Holed, c.Bereft, c.Halted, c.Remnant = holed, holed && r.Data.(*storage.Range).OldHistory().Bereft(), r.Halted, i >= len(status.Ranges)
-		c.Absorbs, c.Frozen, c.Thawing = r.Absorbs, r.Frozen, r.Thawing
+		c.Absorbs, c.Frozen, c.Thawing = r.Absorbs, r.MergeLocked, r.Unlocking
 		if data, ok := r.Data.(statemachine.Revivable); ok {
 			c.LacksSince = data.LacksSince()
 		}

@@ -98,10 +98,10 @@ func (r *replica) mustDecode(entry *raftpb.Entry) command {
 	return c
 }
 
-// applyWrites needs a job only if the entries touch the data. Those of a frozen range do nothing.
+// applyWrites needs a job only if the entries touch the data. Those of a merge-locked range do nothing.
 func (r *replica) applyWrites(entries []writesEntry, touchesData bool) {
-	after, uncertain, data, frozen := stamps{r.state.closed, r.state.last}, r.state.uncertain, r.data, r.state.frozen
-	for i := 0; i < len(entries) && !frozen; i++ {
+	after, uncertain, data, locked := stamps{r.state.closed, r.state.last}, r.state.uncertain, r.data, r.state.mergeLocked
+	for i := 0; i < len(entries) && !locked; i++ {
 		e := &entries[i]
 		after.give(e)
 		if uncertain = uncertain.with(e.uncertain); len(e.outcomes) > 0 && e.outcomes[0].stamp <= r.readers.marked {
@@ -127,7 +127,7 @@ func (r *replica) applyWrites(entries []writesEntry, touchesData bool) {
 			r.host.post(r.tickChanges)
 		}
 	}
-	if touchesData && !frozen {
+	if touchesData && !locked {
 		r.startJob(work, finish)
 		r.job.catchesUp = r.isFarBehind()
 		return
@@ -145,8 +145,8 @@ func (r *replica) finishWrites(e *writesEntry) {
 		r.applyLives(e.lives)
 	}
 	pending := r.writes.takePending(e.sequence)
-	if r.state.frozen {
-		r.host.failAll(pending.proposals, r.refuse(Frozen))
+	if r.state.mergeLocked {
+		r.host.failAll(pending.proposals, r.refuse(Merging))
 		r.feedWrites(e)
 		return
 	}
@@ -209,7 +209,7 @@ func (l *rangeLog) entryAt(index uint64) *raftpb.Entry { return l.entries[index-
 // planned for another state of the range does nothing.
 func (r *replica) applyAdministration(c *command) bool {
 	switch c.kind {
-	case commandMembers, commandSplit, commandBeginMerge, commandFreeze:
+	case commandMembers, commandSplit, commandBeginMerge, commandMergeLock:
 		if c.generation != r.state.desc.Generation || r.state.reshaping() {
 			return false
 		}

@@ -138,26 +138,26 @@ func TestAMergedRangeKeepsTheHigherLastAndOldest(t *testing.T) {
 	}
 }
 
-func TestAFrozenRangeNeitherWritesNorClosesUntilTheAbort(t *testing.T) {
+func TestAMergeLockedRangeNeitherWritesNorClosesUntilTheAbort(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	right := c.split(devices, testKey(5))
 	c.settle()
 	c.filter = func(_, _ topology.NodeID, messages []message) bool {
-		return !slices.ContainsFunc(messages, func(m message) bool { return m.kind == kindMergeReport && m.term == uint64(rightFrozen) })
+		return !slices.ContainsFunc(messages, func(m message) bool { return m.kind == kindMergeReport && m.term == uint64(rightLocked) })
 	}
 	var outcome error
 	c.node(1).host.StartChange(devices, Merge{}, func(err error) { outcome = err })
-	c.await("the freeze", time.Second, func() bool { return c.replica(1, right).state.frozen })
-	if w := c.finish(c.propose(1, right, testKey(6))); reasonOf(w.err) != Frozen {
+	c.await("the lock", time.Second, func() bool { return c.replica(1, right).state.mergeLocked })
+	if w := c.finish(c.propose(1, right, testKey(6))); reasonOf(w.err) != Merging {
 		t.Errorf("a write gave %v", w.err)
 	}
 	c.read(1, testKey(6), c.clock(), func(bool) {})
-	c.await("the thaw", 700*time.Millisecond, func() bool {
+	c.await("the unlock", 700*time.Millisecond, func() bool {
 		s := &c.replica(1, right).state
-		if s.frozen && s.closed != 0 {
-			t.Fatal("the frozen range closed a stamp")
+		if s.mergeLocked && s.closed != 0 {
+			t.Fatal("the locked range closed a stamp")
 		}
-		return !s.frozen
+		return !s.mergeLocked
 	})
 	c.await("the abort", time.Second, func() bool { return outcome != nil })
 	c.filter = nil
@@ -171,7 +171,7 @@ func TestAMergedAwayReplicaWaitsForItsLeftNeighbour(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	right := c.split(devices, testKey(5))
 	c.settle()
-	// Node 3 hears of the right side's freeze, and of nothing on the left.
+	// Node 3 hears of the right side's lock, and of nothing on the left.
 	c.node(1).host.StartChange(devices, Merge{}, func(error) {})
 	c.filter = func(_, to topology.NodeID, messages []message) bool {
 		return to != 3 || !slices.ContainsFunc(messages, func(m message) bool { return m.rangeID == devices && m.kind == kindRaft })
@@ -223,18 +223,18 @@ func TestAMergedAwayReplicaStaysWhileItsLeftNeighbourHoldsASplit(t *testing.T) {
 }
 
 // A snapshot would cost node 3 its history, on which the left side's majority may count.
-// After the abort it needs one, since the thaw cannot be committed without it.
-func TestAFrozenReplicaTakesNoSnapshotUntilItsMergeIsAborted(t *testing.T) {
+// After the abort it needs one, since the unlock cannot be committed without it.
+func TestAMergeLockedReplicaTakesNoSnapshotUntilItsMergeIsAborted(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	right := c.split(devices, testKey(5))
 	c.settle()
-	leader, frozen := c.replica(1, right), c.replica(3, right)
+	leader, locked := c.replica(1, right), c.replica(3, right)
 	c.lose = func(_, _ topology.NodeID, m message) bool { return m.kind == kindMergeReport }
 	c.node(1).host.StartChange(devices, Merge{}, func(error) {})
-	c.await("the freeze", time.Second, func() bool { return frozen.state.frozen })
+	c.await("the lock", time.Second, func() bool { return locked.state.mergeLocked })
 	c.isolate(3)
-	leader.writes.administer(&command{kind: commandFreeze}, nil)
-	c.await("one more entry", time.Second, func() bool { return leader.state.index > frozen.state.index })
+	leader.writes.administer(&command{kind: commandMergeLock}, nil)
+	c.await("one more entry", time.Second, func() bool { return leader.state.index > locked.state.index })
 	leader.log.trim(leader.state.index)
 	clear(c.cut)
 	c.lose = func(from, _ topology.NodeID, m message) bool {
@@ -245,7 +245,7 @@ func TestAFrozenReplicaTakesNoSnapshotUntilItsMergeIsAborted(t *testing.T) {
 	if c.node(3).store.imports != imports {
 		t.Fatal("node 3 took a snapshot during the merge")
 	}
-	c.await("the thaw", 2*time.Second, func() bool { return !leader.state.frozen })
+	c.await("the unlock", 2*time.Second, func() bool { return !leader.state.mergeLocked })
 	c.lose = nil
 	c.check()
 }
@@ -267,7 +267,7 @@ func TestAMergeThatNoStoreHasSavedIsReplayed(t *testing.T) {
 	c.check()
 }
 
-func TestASlowDiskDoesNotKeepARangeFrozen(t *testing.T) {
+func TestASlowDiskDoesNotKeepARangeMergeLocked(t *testing.T) {
 	for _, warning := range []time.Duration{0, 3 * time.Second} {
 		c := newCluster(t, 1, 3, 3)
 		right := c.split(devices, testKey(5))
@@ -277,15 +277,15 @@ func TestASlowDiskDoesNotKeepARangeFrozen(t *testing.T) {
 		c.node(3).diskDelay = 700 * time.Millisecond
 		c.run(warning)
 		c.node(1).host.StartChange(devices, Merge{}, func(error) {})
-		var frozen time.Duration
+		var locked time.Duration
 		for range 400 {
 			c.run(10 * time.Millisecond)
-			if c.replica(1, right) != nil && c.replica(1, right).state.frozen {
-				frozen += 10 * time.Millisecond
+			if c.replica(1, right) != nil && c.replica(1, right).state.mergeLocked {
+				locked += 10 * time.Millisecond
 			}
 		}
-		if frozen > 700*time.Millisecond || warning > 0 && frozen > 0 {
-			t.Errorf("after %v of a slow disk, the range was frozen for %v", warning, frozen)
+		if locked > 700*time.Millisecond || warning > 0 && locked > 0 {
+			t.Errorf("after %v of a slow disk, the range was locked for %v", warning, locked)
 		}
 	}
 }

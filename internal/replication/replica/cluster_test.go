@@ -430,8 +430,8 @@ func (c *cluster) String() string {
 		fmt.Fprintf(&out, "node %d: verified %t, %d epochs\n", n.id, n.host.identity.verified, len(slices.Compact(slices.Clone(n.verdicts))))
 		for _, r := range n.host.ordered {
 			s := &r.state
-			fmt.Fprintf(&out, "  range %d/%d %s generation %d condition %d usable %t complete %t leader %d applied %d frozen %t merge %v members",
-				r.id, r.self, s.desc.Span, s.desc.Generation, r.condition, r.usable(), r.complete, r.leader, s.index, s.frozen, s.merge)
+			fmt.Fprintf(&out, "  range %d/%d %s generation %d condition %d usable %t complete %t leader %d applied %d locked %t merge %v members",
+				r.id, r.self, s.desc.Span, s.desc.Generation, r.condition, r.usable(), r.complete, r.leader, s.index, s.mergeLocked, s.merge)
 			for _, m := range s.members {
 				fmt.Fprintf(&out, " %d@%d:%d/%t", m.ID, m.Node, m.Role, m.leaving)
 			}

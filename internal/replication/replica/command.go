@@ -22,8 +22,8 @@ const (
 	commandCommitMerge
 	commandAbortMerge
 	commandEndMerge
-	commandFreeze
-	commandThaw
+	commandMergeLock
+	commandMergeUnlock
 
 	commandPostpone commandKind = 32
 	commandOpen     commandKind = 33
@@ -43,7 +43,7 @@ func kindOf(entry *raftpb.Entry) commandKind {
 }
 
 // isChange reports whether a command is a change to the range itself.
-func (k commandKind) isChange() bool { return k >= commandMembers && k <= commandThaw }
+func (k commandKind) isChange() bool { return k >= commandMembers && k <= commandMergeUnlock }
 
 // postpones reports whether a command reaches back over earlier entries.
 func (k commandKind) postpones() bool { return k == commandPostpone || k == commandOpen }
@@ -141,7 +141,7 @@ func decodeCommand(entry *raftpb.Entry) (command, error) {
 		}
 		return c, in.End()
 	}
-	if c.kind > commandThaw {
+	if c.kind > commandMergeUnlock {
 		return c, fmt.Errorf("this program does not know commands of kind %d; run a newer shoal", c.kind)
 	}
 	if c.kind == commandWrites {

@@ -7,7 +7,7 @@ import (
 )
 
 func TestAnEntryWithAnUnknownFieldIsRefused(t *testing.T) {
-	for _, kind := range []commandKind{commandWrites, commandThaw, commandOpen, commandLives} {
+	for _, kind := range []commandKind{commandWrites, commandMergeUnlock, commandOpen, commandLives} {
 		data := (&command{kind: kind, writes: []write{{1, []byte("w")}}}).append(nil)
 		if _, err := decodeCommand(&raftpb.Entry{Data: data}); err != nil {
 			t.Errorf("kind %d: %v", kind, err)

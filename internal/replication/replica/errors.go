@@ -18,8 +18,8 @@ const (
 	NoReplica
 	// WrongSpan means that the range no longer covers the proposal's span.
 	WrongSpan
-	// Frozen means that the range is being merged into its left neighbour.
-	Frozen
+	// Merging means that the range is being merged into its left neighbour.
+	Merging
 	// NoMajority means that too few of the range's voters can be reached.
 	NoMajority
 	// Overloaded means that the node's queues are full.
@@ -43,7 +43,7 @@ func (r Reason) String() string {
 		NotLeader:    "this node is not its leader",
 		NoReplica:    "this node has no replica of it",
 		WrongSpan:    "it no longer holds those keys",
-		Frozen:       "it is being merged",
+		Merging:      "it is being merged",
 		NoMajority:   "it has no majority",
 		Overloaded:   "this node is overloaded",
 		TooLarge:     "the write is too large",

@@ -65,7 +65,7 @@ func (r *replica) closeStamps() {
 	} else if l.closeAt != 0 {
 		l.closeAt, l.closeDue = 0, true
 	}
-	if !r.isOpen() || l.administering || r.state.frozen || !l.closeDue && max(demand, l.closeTo) <= closed {
+	if !r.isOpen() || l.administering || r.state.mergeLocked || !l.closeDue && max(demand, l.closeTo) <= closed {
 		return
 	}
 	now, ahead := h.clock.Estimate(), r.readers.closesAhead()

@@ -7,18 +7,18 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// mergeTimeout is how long a leader waits for the right side to freeze everywhere.
-// Requests to a frozen range must be able to outwait it.
+// mergeTimeout is how long a leader waits for the right side to lock everywhere.
+// Requests to a merge-locked range must be able to outwait it.
 const mergeTimeout = 500 * time.Millisecond
 
 // Merge joins a range and its right neighbour. Both must have voters on the same
 // nodes, all of them up, and no other replicas.
 //
 // The left range's log decides. It begins the merge, and then its leader tells
-// the right range to freeze. Once every right replica has applied and synced that,
+// the right range to lock. Once every right replica has applied and synced that,
 // the left commits, and each node joins its own two replicas. Otherwise the left
-// aborts, and only then tells the right to thaw. A thaw starts a new generation,
-// so a freeze that comes late does nothing.
+// aborts, and only then tells the right to unlock. An unlock starts a new generation,
+// so a lock that comes late does nothing.
 type Merge struct{}
 
 type mergePhase uint8
@@ -26,7 +26,7 @@ type mergePhase uint8
 const (
 	notMerging mergePhase = iota
 	mergeBegun
-	// mergeAborted lasts until the right side is known to have thawed.
+	// mergeAborted lasts until the right side is known to have unlocked.
 	mergeAborted
 )
 
@@ -41,8 +41,8 @@ type mergeReport uint8
 
 const (
 	rightUndecided mergeReport = iota
-	// rightFrozen would be frozen after a restart too, and holds all history.
-	rightFrozen
+	// rightLocked would be locked after a restart too, and holds all history.
+	rightLocked
 	// rightMovedOn is past the generation that the merge was planned for.
 	rightMovedOn
 	rightAbsent
@@ -102,7 +102,7 @@ func (r *replica) pursueMerge() {
 	}
 	decision := &command{right: merge.right}
 	switch all := len(r.state.members); {
-	case merge.phase == mergeBegun && count[rightFrozen] == all:
+	case merge.phase == mergeBegun && count[rightLocked] == all:
 		decision.kind = commandCommitMerge
 	case merge.phase == mergeBegun && (count[rightMovedOn] > 0 || r.host.now >= progress.deadline ||
 		slices.ContainsFunc(r.state.members, func(m member) bool { return !r.responsive(&m) })):
@@ -141,13 +141,13 @@ func (h *Host) handleMergeStep(m *message) {
 	case r.state.desc.Generation > m.number:
 		report = rightMovedOn
 	case !r.usable() || r.state.desc.Generation < m.number:
-	case m.flag || !r.state.frozen:
+	case m.flag || !r.state.mergeLocked:
 		if m.flag {
 			r.abortedAt = m.number
 		}
 		r.proposeMergeStep(m.flag)
 	case r.complete:
-		report = rightFrozen
+		report = rightLocked
 	}
 	node, answer := m.node, message{
 		kind: kindMergeReport, rangeID: topology.RangeID(m.index), to: m.from,
@@ -156,10 +156,10 @@ func (h *Host) handleMergeStep(m *message) {
 	h.disk.afterSync(func() { h.frames.send(node, answer) })
 }
 
-// knowsOfAbort reports whether the merge that r may be frozen for is known to be off.
+// knowsOfAbort reports whether the merge that r may be locked for is known to be off.
 func (r *replica) knowsOfAbort() bool {
 	generation := r.state.desc.Generation
-	return r.abortedAt == generation || slices.ContainsFunc(r.unapplied(commandThaw, r.log.lastIndex()), func(c command) bool { return c.generation == generation })
+	return r.abortedAt == generation || slices.ContainsFunc(r.unapplied(commandMergeUnlock, r.log.lastIndex()), func(c command) bool { return c.generation == generation })
 }
 
 // mayAbsorb returns the right sides of the merges that r has begun, or that its unapplied entries begin.
@@ -173,13 +173,13 @@ func (r *replica) mayAbsorb() (rights []topology.RangeID) {
 	return rights
 }
 
-func (r *replica) proposeMergeStep(thaw bool) {
+func (r *replica) proposeMergeStep(unlock bool) {
 	r.activate()
-	step := &command{kind: commandFreeze, generation: r.state.desc.Generation}
-	if thaw {
-		step.kind = commandThaw
+	step := &command{kind: commandMergeLock, generation: r.state.desc.Generation}
+	if unlock {
+		step.kind = commandMergeUnlock
 	}
-	if r.canAdminister() && (thaw || !r.state.reshaping()) {
+	if r.canAdminister() && (unlock || !r.state.reshaping()) {
 		r.writes.administer(step, nil)
 	}
 }
@@ -207,24 +207,24 @@ func (r *replica) applyMergeStep(c *command) bool {
 		s.merge.phase = mergeAborted
 	case c.kind == commandEndMerge && at(mergeAborted):
 		s.merge = pendingMerge{}
-	case c.kind == commandFreeze:
-		s.frozen = true
-	case c.kind == commandThaw && c.generation == s.desc.Generation:
-		h.locals.republish(func() { s.frozen = false; s.nextGeneration() }, r)
+	case c.kind == commandMergeLock:
+		s.mergeLocked = true
+	case c.kind == commandMergeUnlock && c.generation == s.desc.Generation:
+		h.locals.republish(func() { s.mergeLocked = false; s.nextGeneration() }, r)
 	default:
 		return false
 	}
 	return true
 }
 
-// absorb joins the frozen right neighbour to r.
+// absorb joins the locked right neighbour to r.
 func (h *Host) absorb(r, right *replica) {
 	s := &r.state
-	// After a restart, the right side may not have replayed its freeze yet.
+	// After a restart, the right side may not have replayed its lock yet.
 	if right != nil {
 		right.applyNow()
 	}
-	if right == nil || right.condition != running || !right.state.frozen || versionOf(right.state.desc) != s.merge.right {
+	if right == nil || right.condition != running || !right.state.mergeLocked || versionOf(right.state.desc) != s.merge.right {
 		r.breakDown("the range that it merged with is missing here")
 		return
 	}

@@ -86,7 +86,7 @@ const (
 	// that the sender has not closed that stamp.
 	kindClose
 	// kindOffer offers snapshot number, whose state is payload. flag says that the state
-	// is frozen for a merge that was aborted.
+	// is locked for a merge that was aborted.
 	kindOffer
 	// kindPull asks for chunk index of snapshot number. term, unless it is 0, is that of a kindSent which came without it.
 	kindPull
@@ -101,8 +101,8 @@ const (
 	kindWantHistory
 	// kindHistory answers request number. flag says that payload is the piece.
 	kindHistory
-	// kindMergeStep tells the range at generation number to freeze for a merge into
-	// range index, or to thaw if flag is set.
+	// kindMergeStep tells the range at generation number to lock for a merge into
+	// range index, or to unlock if flag is set.
 	kindMergeStep
 	// kindMergeReport tells the range how its right neighbour, range index at
 	// generation number, stands. term is a mergeReport.

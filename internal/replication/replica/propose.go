@@ -147,8 +147,8 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 	case r != nil && !request.Span.Empty() && !r.state.desc.Span.Covers(request.Span):
 		refusal = r.refuse(WrongSpan)
 	case refusal != nil:
-	case r.state.frozen:
-		refusal = r.refuse(Frozen)
+	case r.state.mergeLocked:
+		refusal = r.refuse(Merging)
 	case h.disk.backlogged():
 		refusal = r.refusef(Overloaded, "its disk is behind")
 	}

@@ -27,15 +27,15 @@ func MayBeRecoveredBetween(olderTerm, newerTerm uint64) bool {
 	return newerTerm >= olderTerm+recoveryGap/2
 }
 
-// Thaw frees a frozen range whose left neighbour has forgotten their merge in a recovery. The
+// UnlockMerge frees a merge-locked range whose left neighbour has forgotten their merge in a recovery. The
 // caller must know that no replica can still commit that merge.
-type Thaw struct{ Generation uint64 }
+type UnlockMerge struct{ Generation uint64 }
 
-func (c Thaw) plan(_ *Host, r *replica) (plan, *Refusal) {
-	if !r.state.frozen || r.state.desc.Generation != c.Generation {
+func (c UnlockMerge) plan(_ *Host, r *replica) (plan, *Refusal) {
+	if !r.state.mergeLocked || r.state.desc.Generation != c.Generation {
 		return plan{}, nil
 	}
-	return plan{command: &command{kind: commandThaw, generation: c.Generation}}, nil
+	return plan{command: &command{kind: commandMergeUnlock, generation: c.Generation}}, nil
 }
 
 // Recover brings back a range whose majority is gone for good, by making this
@@ -208,24 +208,24 @@ func (r *replica) isSound(c *command, others []*topology.Range) bool {
 			return false
 		}
 		right.applyNow()
-		return right.condition == running && right.state.frozen && versionOf(right.state.desc) == c.right &&
+		return right.condition == running && right.state.mergeLocked && versionOf(right.state.desc) == c.right &&
 			!right.knowsOfAbort() && overtaker(right.state.desc, others) == nil
 	}
 	return true
 }
 
 // applyRemainingWrites gives the data the writes of the entries that are not committed, and returns the state after them.
-// Of the changes among those it heeds only which writes met a frozen range.
+// Of the changes among those it heeds only which writes met a merge-locked range.
 func (r *replica) applyRemainingWrites() state {
 	s := r.state
 	after, generation := stamps{r.closed(), s.last}, s.desc.Generation
 	for ; s.index < r.log.lastIndex(); s.index++ {
 		switch c := r.readWrites(s.index+1, r.log.lastIndex()); {
-		case c.kind == commandFreeze && c.generation >= generation:
-			s.frozen = true
-		case c.kind == commandThaw && c.generation >= generation:
-			s.frozen, generation = false, c.generation+1
-		case !s.frozen:
+		case c.kind == commandMergeLock && c.generation >= generation:
+			s.mergeLocked = true
+		case c.kind == commandMergeUnlock && c.generation >= generation:
+			s.mergeLocked, generation = false, c.generation+1
+		case !s.mergeLocked:
 			after.give(&c)
 			c.applyTo(r.data)
 			s.uncertain = s.uncertain.with(c.uncertain)
@@ -244,7 +244,7 @@ func (r *replica) revivedStates(s state, c Recover) []state {
 			generation = max(generation, known.Generation)
 		}
 	}
-	s.frozen, s.merge = false, pendingMerge{}
+	s.mergeLocked, s.merge = false, pendingMerge{}
 	s.setMembers(members{{Replica: topology.Replica{ID: s.nextReplica + recoveryGap, Node: r.host.node}, epoch: r.host.identity.epoch}})
 	s.desc.Generation = generation + recoveryGap
 	s.term = max(s.term, r.log.term) + recoveryGap

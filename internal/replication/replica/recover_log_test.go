@@ -13,8 +13,8 @@ func (r *replica) holdsUnapplied(kind commandKind) bool {
 }
 
 // strandMerge leaves node 1 alone with the commit of a merge in its log. Nodes 2 and 3 abort
-// that merge. If hearsOfThaw is set, node 1's replica of the right side follows them in that.
-func strandMerge(t *testing.T, hearsOfThaw bool) (c *cluster, right topology.RangeID, thawed *topology.Range) {
+// that merge. If hearsOfUnlock is set, node 1's replica of the right side follows them in that.
+func strandMerge(t *testing.T, hearsOfUnlock bool) (c *cluster, right topology.RangeID, unlocked *topology.Range) {
 	c = newCluster(t, 1, 3, 3)
 	right = c.split(devices, testKey(5))
 	c.mustWrite(devices, testKey(1))
@@ -23,41 +23,41 @@ func strandMerge(t *testing.T, hearsOfThaw bool) (c *cluster, right topology.Ran
 	c.node(1).host.StartChange(devices, Merge{}, func(error) {})
 	c.lose = func(from, to topology.NodeID, m message) bool {
 		if from != 1 && to != 1 || !left.holdsUnapplied(commandCommitMerge) {
-			return m.kind == kindMergeReport && to != 1 && mergeReport(m.term) == rightFrozen
+			return m.kind == kindMergeReport && to != 1 && mergeReport(m.term) == rightLocked
 		}
-		return !hearsOfThaw || m.rangeID == devices || m.kind == kindMergeStep || m.kind == kindNews
+		return !hearsOfUnlock || m.rangeID == devices || m.kind == kindMergeStep || m.kind == kindNews
 	}
 	c.await("the commit to be proposed", time.Second, func() bool { return left.holdsUnapplied(commandCommitMerge) })
 	c.isolate(1)
-	c.await("the thaw", 20*time.Second, func() bool { return !c.replica(2, right).state.frozen })
-	if hearsOfThaw {
+	c.await("the unlock", 20*time.Second, func() bool { return !c.replica(2, right).state.mergeLocked })
+	if hearsOfUnlock {
 		clear(c.cut)
-		c.await("node 1 to thaw", 20*time.Second, func() bool { return !c.replica(1, right).state.frozen })
+		c.await("node 1 to unlock", 20*time.Second, func() bool { return !c.replica(1, right).state.mergeLocked })
 	}
-	thawed = c.replica(2, right).state.desc
+	unlocked = c.replica(2, right).state.desc
 	c.crash(2)
 	c.crash(3)
 	c.run(5 * time.Second)
-	return c, right, thawed
+	return c, right, unlocked
 }
 
 func TestARecoveryLeavesOutAMergeThatWasAborted(t *testing.T) {
-	for _, hearsOfThaw := range []bool{false, true} {
-		c, right, thawed := strandMerge(t, hearsOfThaw)
+	for _, hearsOfUnlock := range []bool{false, true} {
+		c, right, unlocked := strandMerge(t, hearsOfUnlock)
 		if absorbs := c.replica(1, devices).status().Absorbs; !slices.Contains(absorbs, right) {
 			t.Errorf("the left side is said to absorb %v", absorbs)
 		}
 		var recovery Recover
-		if !hearsOfThaw {
-			recovery.Known = []*topology.Range{thawed}
+		if !hearsOfUnlock {
+			recovery.Known = []*topology.Range{unlocked}
 		}
 		if err := c.changeAt(1, devices, recovery); err != nil {
-			t.Fatalf("with the thaw heard %t: %v", hearsOfThaw, err)
+			t.Fatalf("with the unlock heard %t: %v", hearsOfUnlock, err)
 		}
 		c.restore(1, c.image(1), false)
 		c.mustWrite(devices, testKey(1))
-		if span := c.replica(1, devices).state.desc.Span; span.Overlaps(thawed.Span) || c.replica(1, right) == nil {
-			t.Errorf("with the thaw heard %t, the left side has %s", hearsOfThaw, span)
+		if span := c.replica(1, devices).state.desc.Span; span.Overlaps(unlocked.Span) || c.replica(1, right) == nil {
+			t.Errorf("with the unlock heard %t, the left side has %s", hearsOfUnlock, span)
 		}
 	}
 }
@@ -97,14 +97,14 @@ func TestARecoveryKeepsAReplicaThatItsOwnLogRemoves(t *testing.T) {
 	c.mustWrite(devices, testKey(2))
 }
 
-func TestARangeThatARecoveryLeftFrozenCanBeThawed(t *testing.T) {
+func TestARangeThatARecoveryLeftMergeLockedCanBeUnlocked(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	right := c.split(devices, testKey(5))
 	c.settle()
 	leader := c.replica(c.leader(right), right)
 	leader.host.post(func() { leader.proposeMergeStep(false) })
-	c.await("the freeze", time.Second, func() bool { return leader.status().Frozen })
-	c.mustChange(right, Thaw{leader.state.desc.Generation})
+	c.await("the lock", time.Second, func() bool { return leader.status().MergeLocked })
+	c.mustChange(right, UnlockMerge{leader.state.desc.Generation})
 	c.mustWrite(right, testKey(6))
 	c.check()
 }

@@ -69,7 +69,7 @@ func (r *replica) applyWritesBefore(splits lineage) {
 			committed = max(committed, index)
 		}
 	}
-	for !s.frozen && s.index < min(committed, l.lastIndex()) && l.matches(s.index, s.term) {
+	for !s.mergeLocked && s.index < min(committed, l.lastIndex()) && l.matches(s.index, s.term) {
 		entry := l.entryAt(s.index + 1)
 		if kindOf(entry).isChange() {
 			return

@@ -101,7 +101,7 @@ type replica struct {
 
 	saving        bool
 	unsavedSplits int
-	// abortedAt is the last generation at which the left neighbour asked for a thaw.
+	// abortedAt is the last generation at which the left neighbour asked for an unlock.
 	abortedAt uint64
 	// mergedAwayAt is when the range was first known to be merged away, or 0.
 	mergedAwayAt time.Duration

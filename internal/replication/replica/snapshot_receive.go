@@ -88,7 +88,7 @@ func (rcv *snapshotReceiver) admit(offer *message, s *state) (replaces []*replic
 		// Entries that this node acknowledged would be lost. A newer snapshot will do.
 		return answer(kindDecline)
 	}
-	if r != nil && r.condition == running && r.state.frozen && r.state.desc.Generation == s.desc.Generation && !offer.flag {
+	if r != nil && r.condition == running && r.state.mergeLocked && r.state.desc.Generation == s.desc.Generation && !offer.flag {
 		// The left side may count on this node to hold all of the merged range's history.
 		return answer(kindDecline)
 	}

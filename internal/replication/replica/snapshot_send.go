@@ -65,7 +65,7 @@ func (snd *snapshotSender) offer(r *replica, to *member) {
 func (snd *snapshotSender) sendOffer(s *outgoingSnapshot) {
 	s.offeredAt = snd.host.now
 	offer := s.message(kindOffer, s.r.state.encode())
-	offer.flag = s.r.state.frozen && s.r.knowsOfAbort()
+	offer.flag = s.r.state.mergeLocked && s.r.knowsOfAbort()
 	snd.host.frames.send(s.to.Node, offer)
 }
 

@@ -29,9 +29,9 @@ type state struct {
 	// opened is the term of the last opening.
 	opened    uint64
 	uncertain Uncertain
-	// frozen is set on the right side of a merge, and merge on the left side.
-	frozen bool
-	merge  pendingMerge
+	// mergeLocked is set on the right side of a merge, and merge on the left side.
+	mergeLocked bool
+	merge       pendingMerge
 
 	lineage lineage
 	// leaps names the first entry of each of the newest terms that skipped termLeap, in this range or one that it absorbed.
@@ -164,7 +164,7 @@ func (s *state) setMembers(ms members) {
 }
 
 // reshaping reports whether a merge bars splits and changes of members.
-func (s *state) reshaping() bool { return s.frozen || s.merge.phase != notMerging }
+func (s *state) reshaping() bool { return s.mergeLocked || s.merge.phase != notMerging }
 
 func (s *state) encode() []byte {
 	dst := s.members.append(s.desc.Append([]byte{stateVersion}))
@@ -174,7 +174,7 @@ func (s *state) encode() []byte {
 	} {
 		dst = wire.AppendUint(dst, v)
 	}
-	dst = s.lineage.append(wire.AppendBool(dst, s.frozen))
+	dst = s.lineage.append(wire.AppendBool(dst, s.mergeLocked))
 	dst = s.uncertain.Append(wire.AppendUint(s.leaps.append(dst), s.opened))
 	if !s.members.hasLives() {
 		dst[0] = lifelessStateVersion
@@ -202,7 +202,7 @@ func decodeState(data []byte) (state, error) {
 		last:        topology.Stamp(in.Uint()),
 		oldest:      topology.Stamp(in.Uint()),
 		merge:       pendingMerge{phase: mergePhase(in.Uint()), right: readRangeVersion(&in)},
-		frozen:      in.Bool(),
+		mergeLocked: in.Bool(),
 		lineage:     readLineage(&in),
 	}
 	if in.Len() > 0 {

@@ -73,8 +73,8 @@ type RangeStatus struct {
 	Busy bool
 	// Absorbs lists the right neighbours that the replica may yet be merged with, by what it has applied or holds.
 	Absorbs []topology.RangeID
-	// Frozen says that it waits for its left neighbour to decide a merge, and Thawing that it knows the merge to be off.
-	Frozen, Thawing bool
+	// MergeLocked says that it waits for its left neighbour to decide a merge, and Unlocking that it knows the merge to be off.
+	MergeLocked, Unlocking bool
 	// Members is set on the leader only.
 	Members []MemberStatus
 }
@@ -147,7 +147,7 @@ func (r *replica) status() RangeStatus {
 	}
 	if r.condition == running {
 		status.Halted = r.halted()
-		status.Absorbs, status.Frozen, status.Thawing = r.mayAbsorb(), r.state.frozen, r.state.frozen && r.knowsOfAbort()
+		status.Absorbs, status.MergeLocked, status.Unlocking = r.mayAbsorb(), r.state.mergeLocked, r.state.mergeLocked && r.knowsOfAbort()
 	}
 	if r.usable() {
 		status.Suspect, status.Wait = r.seemsSuspect(r.state.members.withID(r.self)), r.wait()

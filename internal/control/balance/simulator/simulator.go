@@ -203,7 +203,7 @@ func (s *Simulator) decide(i int, view *policy.Cluster) {
 		if step.Range == next.ID {
 			r = next
 		} else if step.Kind == policy.Merge {
-			next.step, next.finishes = &step, s.Now+time.Hour // Frozen until the merge removes it.
+			next.step, next.finishes = &step, s.Now+time.Hour // Locked until the merge removes it.
 		}
 		s.start(r, step, view)
 	}
