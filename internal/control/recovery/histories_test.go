@@ -76,9 +76,11 @@ func TestARecoveryEndsTheWaitForALostNode(t *testing.T) {
 	c.Crash(0, 1, 2)
 	c.Restart(1)
 	c.Restart(2)
-	plan, err := recovery.Send(t.Context(), operatorsNetwork(t, c), c.Node(1).Addresses().Peer, recovery.Order{Lost: []topology.NodeID{1}, Apply: true})
-	if err != nil || plan.Failure != "" || plan.Revive != nil {
-		t.Fatalf("got %+v, %v", plan, err)
+	for _, apply := range []bool{false, true} {
+		plan, err := recovery.Send(t.Context(), operatorsNetwork(t, c), c.Node(1).Addresses().Peer, recovery.Order{Lost: []topology.NodeID{1}, Apply: apply})
+		if err != nil || plan.Failure != "" || plan.Revive != nil || !slices.Equal(plan.Vouched, []topology.NodeID{2, 3}) {
+			t.Fatalf("got %+v, %v", plan, err)
+		}
 	}
 	addOrder(c, 1, 2)
 	c.Await(2, "2", "SELECT count(*) FROM work_orders")

@@ -60,6 +60,8 @@ type Plan struct {
 	// voters. Writes that never reached them are lost.
 	Revive       []Copy
 	RestartClock bool
+	// Vouched lists the suspects that go on without the lost nodes. If one was rolled back, what only those held is lost.
+	Vouched []topology.NodeID
 	// RaiseSequences says that each sequence is moved past the values in its column.
 	RaiseSequences bool
 	// Gone lists the spans of which no replica survives. They stay unavailable.

@@ -171,23 +171,32 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 	if err := found.checkLost(plan); err != nil {
 		return plan, err
 	}
-	if !order.Apply {
+	suspects, err := s.waitingFor(ctx, order.Lost, found.copies)
+	if err != nil {
+		return plan, err
+	}
+	for _, word := range suspects {
+		plan.Vouched = append(plan.Vouched, word.Node)
+	}
+	if slices.Sort(plan.Vouched); !order.Apply {
 		plan.Unmendable, plan.Gaps = found.unmendable(plan.Revive), describeGaps(known)
 		return s.planLosses(ctx, found, plan)
 	}
 	if plan.MetaGone {
 		return plan, sqlstate.Errorf(sqlstate.Unavailable, "no replica of the meta range survives; restore a backup into a new cluster")
 	}
-	if vouched, err := s.endWaits(ctx, order.Lost, found.copies); err != nil {
-		return plan, err
-	} else if vouched {
+	done := Plan{Gone: plan.Gone, Vouched: plan.Vouched}
+	if len(suspects) > 0 {
+		if err := s.endWaits(ctx, suspects); err != nil {
+			return plan, err
+		}
 		// The clock's keepers may have been waiting too.
 		if found, err = s.survey(ctx, order.Lost); err != nil {
 			return plan, err
 		}
 		plan = makePlan(order.Lost, found)
+		done.Gone = plan.Gone
 	}
-	done := Plan{Gone: plan.Gone}
 	s.lastSurveyed = topology.NodeID(len(found.view.Nodes))
 	if err := s.apply(ctx, found, plan, &done); err != nil {
 		done.Failure = err.Error()

@@ -116,10 +116,10 @@ func (v voucher) describe(ctx context.Context) (Vouching, error) {
 	return own, err
 }
 
-// endWaits vouches for the suspects of ranges that keep a majority, since those would wait for the lost nodes for ever. They wait
-// only if no majority is without any of them, so that gives up only what the lost nodes alone held.
-func (s service) endWaits(ctx context.Context, lost []topology.NodeID, copies []Copy) (vouched bool, _ error) {
-	v, survives := voucher{transport: s.transport, meta: s.meta}, func(node topology.NodeID) bool { return !slices.Contains(lost, node) }
+// waitingFor returns the suspects of ranges that keep a majority, since those would wait for the lost nodes for ever. They wait
+// only if no majority is without any of them, so a word for them gives up only what the lost nodes alone held.
+func (s service) waitingFor(ctx context.Context, lost []topology.NodeID, copies []Copy) ([]Vouching, error) {
+	survives := func(node topology.NodeID) bool { return !slices.Contains(lost, node) }
 	var words []Vouching
 	for _, c := range copies {
 		hasLost := slices.ContainsFunc(c.Range.Replicas, func(m topology.Replica) bool { return m.Role.Votes() && !survives(m.Node) })
@@ -127,11 +127,13 @@ func (s service) endWaits(ctx context.Context, lost []topology.NodeID, copies []
 			words = append(words, word)
 		}
 	}
-	words, err := v.passOn(ctx, words)
-	if words = slices.DeleteFunc(words, func(word Vouching) bool { return !word.Suspect }); err != nil || len(words) == 0 {
-		return false, err
-	}
-	_, err = v.passOn(ctx, words)
+	words, err := voucher{transport: s.transport, meta: s.meta}.passOn(ctx, words)
+	return slices.DeleteFunc(words, func(word Vouching) bool { return !word.Suspect }), err
+}
+
+// endWaits vouches for suspects, and gives their ranges a moment to go on.
+func (s service) endWaits(ctx context.Context, suspects []Vouching) error {
+	_, err := voucher{transport: s.transport, meta: s.meta}.passOn(ctx, suspects)
 	wait.Sleep(ctx, passPause)
-	return true, err
+	return err
 }

@@ -118,6 +118,9 @@ func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
 	if len(plan.Lost) > 0 {
 		fmt.Fprintf(out, "Nodes %v are removed, and can never rejoin.\n", plan.Lost)
 	}
+	if len(plan.Vouched) > 0 {
+		fmt.Fprintf(out, "Nodes %v have rebooted, and are vouched for. If one of their machines was rolled back, acknowledged writes to any of their ranges may be lost.\n", plan.Vouched)
+	}
 	if plan.RestartClock {
 		fmt.Fprintln(out, "The clock restarts with new keepers, which loses nothing.")
 	}
