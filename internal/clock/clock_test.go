@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -102,7 +103,7 @@ func (s *schedule) step() {
 }
 
 func TestReadsNeverGoBack(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range tier.Seeds[uint64](200) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			s := &schedule{world: newWorld(t, seed, 6, 1, 2, 3), unseen: seed >= 100}
 			s.loss, s.maxDelay, s.forgetting = s.random.Float64()/4, s.upTo(20*time.Millisecond)+1, s.nodes[seed%3]

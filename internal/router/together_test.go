@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/sqlstate"
 )
@@ -55,6 +56,7 @@ func post(c *nodetest.Cluster, lines int, line func(i int) string) error {
 }
 
 func TestADevicesReadingsOfOneRequestAppearTogether(t *testing.T) {
+	tier.Long(t)
 	c := nodetest.Start(t, 1)
 	reader, writer := c.Connect(0), c.Connect(0)
 	statement := func(text string) func() error {

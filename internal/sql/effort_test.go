@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -35,6 +36,7 @@ func nested(text, form string, depth int) string {
 }
 
 func TestLongWorkLooksAtItsContext(t *testing.T) {
+	tier.Long(t)
 	const large = "(SELECT repeat('x', 100000) x OFFSET 0) s, generate_series(1, 500) g"
 	doubling := "WITH c0 AS (SELECT 1" + strings.Repeat(" + id", 500) + " x FROM work_orders)"
 	for i := range 6 {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/sqlstate"
 )
@@ -72,7 +73,7 @@ func TestInterleavedCorrectionsMatchASerialModel(t *testing.T) {
 	c := nodetest.Start(t, 1)
 	c.Await(0, "", `CREATE TABLE stores (LIKE readings INCLUDING ALL); ALTER TABLE stores SET (late_readings = 'store', retention = '100 years');
 		ALTER TABLE readings SET (retention = '100 years')`)
-	for seed := range *interleavings {
+	for seed := range tier.Seeds(*interleavings) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			interleaveCorrections(t, c, seed)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -343,7 +344,7 @@ func interleave(t *testing.T, seed, steps int, c *sqltest.Cluster, connect func(
 }
 
 func TestInterleavedSessionsMatchASerialModel(t *testing.T) {
-	for seed := range *interleavings {
+	for seed := range tier.Seeds(*interleavings) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := sqltest.New(t)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -71,7 +72,7 @@ func everyAnswer(c *sqltest.Cluster, s *sqltest.Session) map[string]string {
 
 // Each step of each commit fails in turn. Only 40003 may leave anything, and then all of it, or nothing but added columns.
 func TestAnInterruptedMigrationIsWholeOrUndone(t *testing.T) {
-	for seed := range uint64(*migrationSeeds) {
+	for seed := range uint64(tier.Seeds(*migrationSeeds)) {
 		var migrated map[string]string
 		for failing, reached := int64(0), true; reached; failing++ {
 			synctest.Test(t, func(t *testing.T) {

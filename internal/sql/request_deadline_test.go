@@ -170,7 +170,7 @@ func TestALongScriptsStatementsTakeOverItsAgeButNotItsWaits(t *testing.T) {
 			"a few scans":  {4, 150 * ms, 150 * ms, []time.Duration{0, 150, 300, 450}, []time.Duration{0, 150, 0, 0}},
 			"a short text": {10, 300 * ms, 0, []time.Duration{0, 300, 600}, []time.Duration{0, 300, 600}},
 		} {
-			*node = delaying{Cluster: c, delay: run.delay, work: run.work}
+			node.delay, node.work, node.before, node.ages = run.delay, run.work, nil, nil
 			s.Must(strings.Repeat(query, run.statements))
 			for i := range run.ages {
 				if node.ages[i] != run.ages[i]*ms || node.before[i] != run.waits[i]*ms {

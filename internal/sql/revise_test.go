@@ -11,6 +11,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
@@ -42,6 +43,7 @@ func TestCommitKeepsTheValuesOfRowsThatDidNotConflict(t *testing.T) {
 }
 
 func TestSubqueriesHaveOneResultForRowsThatConflictToo(t *testing.T) {
+	tier.Long(t)
 	const runs, sample = "SELECT count(DISTINCT run), count(run) FROM t", "SELECT count(run) FROM t"
 	for _, test := range []struct{ own, check, want string }{
 		{"UPDATE t SET run = (SELECT gen_random_uuid())", runs, "1|50"},

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 )
 
@@ -90,7 +91,7 @@ func (x *serialTwins) probe() {
 
 // A transaction may refuse a mix by name. What it takes, it must show and commit just as single statements do.
 func TestATransactionOfDefinitionsMatchesItsStatementsOneAtATime(t *testing.T) {
-	for seed := range max(*interleavings/8, 1) {
+	for seed := range max(tier.Seeds(*interleavings)/8, 1) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(uint64(seed), 0))
 			x := &serialTwins{t: t, whole: nodetest.Start(t, 1).Connect(0), serial: nodetest.Start(t, 1).Connect(0)}

@@ -24,6 +24,7 @@ import (
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
@@ -180,6 +181,7 @@ func TestReplicasWithDifferentDamagedBlocksMendEachOther(t *testing.T) {
 
 // Whichever file is hit, and wherever, each range comes back whole or is known not to be.
 func TestNoDamageToAStoresFilesIsServedOrStopsItForGood(t *testing.T) {
+	tier.Long(t)
 	intact := threePlants(t)
 	for _, name := range must(intact.List("data/pebble")) {
 		size := int(must(intact.Stat("data/pebble/" + name)).Size())

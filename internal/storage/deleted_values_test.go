@@ -15,6 +15,7 @@ import (
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/segment"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/types"
@@ -201,7 +202,7 @@ func (w *world) passAnHour() (inSegments []float64) {
 }
 
 func TestDeletedValuesOfEveryKindLeaveAllFiles(t *testing.T) {
-	for seed := range uint64(10 * *seeds) {
+	for seed := range uint64(tier.Seeds(10 * *seeds)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := startWorld(t, 2*seed, true)

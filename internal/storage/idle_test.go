@@ -16,6 +16,7 @@ import (
 	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/segment"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -149,7 +150,7 @@ func TestASensorTakesAnyNumberOfBackfillsNewestFirst(t *testing.T) {
 
 // TestRandomHistoriesWithSensorsOnDisk has most sensors leave memory between any two commands.
 func TestRandomHistoriesWithSensorsOnDisk(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	for seed := range uint64(tier.Seeds(*seeds)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed)

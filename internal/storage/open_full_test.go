@@ -13,11 +13,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 )
 
 // Opening flushes what Pebble's log holds, and Pebble tries that again until it works.
 func TestOpeningOnAFullDiskFailsAndLosesNothing(t *testing.T) {
+	tier.Long(t)
 	disk := vfs.NewMem()
 	store := must(openOn(disk, "data"))
 	check(t, await(func(done func(error)) {

@@ -18,6 +18,7 @@ import (
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/segment"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
@@ -92,7 +93,7 @@ func (w *world) appendSteadily(span keys.Span) {
 
 // runHistories runs each seed twice: with history in Pebble, and with seals that move it to segments. Half also run as a new cluster, which has only segments.
 func runHistories(t *testing.T, step func(*world)) {
-	for run := range uint64(3 * *seeds) {
+	for run := range uint64(tier.Seeds(3 * *seeds)) {
 		seed, seals, isNew := run/3, run%3 > 0, run%3 == 2
 		if isNew && 2*seed >= uint64(*seeds) {
 			continue

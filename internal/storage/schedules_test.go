@@ -12,6 +12,7 @@ import (
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
@@ -19,7 +20,7 @@ import (
 // TestReplicasOfOneLogStayEqualWhateverTheirSchedules compares, after every step, all that a later command may depend on.
 // Each replica saves, forgets, erases, evicts, crashes and takes snapshots at moments of its own. Commands come late and again.
 func TestReplicasOfOneLogStayEqualWhateverTheirSchedules(t *testing.T) {
-	for seed := range uint64(2 * *seeds) {
+	for seed := range uint64(tier.Seeds(2 * *seeds)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := scheduledWorld{world: startWorld(t, 2*seed, true)}

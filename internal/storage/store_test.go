@@ -25,6 +25,7 @@ import (
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -361,6 +362,7 @@ func TestFailingDiskSavesNothing(t *testing.T) {
 
 // Pebble panics if it cannot write its log or manifest, on whichever goroutine that was.
 func TestDiskThatFillsAtAnyWriteLosesNoSave(t *testing.T) {
+	tier.Long(t)
 	const count = 20_000
 	for allowed := int64(0); ; allowed++ {
 		disk := vfs.NewMem()

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 )
 
 func diesSoon(config *node.Config) { config.DeadAfter = 3 * time.Second }
@@ -50,6 +51,7 @@ func TestANodeIsReadyOnlyOnceItsReplicasAreBack(t *testing.T) {
 }
 
 func TestALearnerThatReceivesNothingIsGivenUp(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	nodes := 0
 	cluster := nodetest.Start(t, 4, diesSoon, func(config *node.Config) {
@@ -71,6 +73,7 @@ func TestALearnerThatReceivesNothingIsGivenUp(t *testing.T) {
 }
 
 func TestADeadKeeperOfFiveIsDrained(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	cluster := nodetest.Start(t, 5, diesSoon)
 	cluster.Crash(4)
@@ -82,6 +85,7 @@ func TestADeadKeeperOfFiveIsDrained(t *testing.T) {
 }
 
 func TestOfTwoDrainsAtOnceThatLeaveTooFewOneIsRefused(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	cluster := nodetest.Start(t, 4)
 	for slot := range 4 {

@@ -15,6 +15,7 @@ import (
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/wait"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -102,6 +103,7 @@ func TestAnOrderForARangeThatWasMergedAwayBlamesNoOutage(t *testing.T) {
 }
 
 func TestAMergeThatNeedsANodeWhichIsDownNamesIt(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	cluster := nodetest.Start(t, 3, func(c *node.Config) { c.DeadAfter = time.Hour })
 	cluster.AwaitReplication()

@@ -11,6 +11,7 @@ import (
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
@@ -43,6 +44,7 @@ func balancerOf(cluster *nodetest.Cluster, slot int) *balance.Balancer {
 }
 
 func TestAnOrderEndsWhenItsLeaderFallsSilent(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	cluster := nodetest.Start(t, 4, func(c *node.Config) { c.DeadAfter = time.Hour })
 	run(t, cluster.Connect(0), "ALTER SYSTEM SET shoal.balancing = off")
@@ -81,6 +83,7 @@ func TestAnOrderEndsWhenItsLeaderFallsSilent(t *testing.T) {
 }
 
 func TestAMergeThatWaitsGivesWayToARepair(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	cluster := nodetest.Start(t, 4, diesSoon)
 	run(t, cluster.Connect(0), "ALTER SYSTEM SET shoal.balancing = off")

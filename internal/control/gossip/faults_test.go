@@ -5,11 +5,12 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
 func TestGossipFindsTheTruthAfterAnyFaults(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range tier.Seeds[uint64](20) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		size := 3 + random.IntN(45)
 		c := newCrowd(size)

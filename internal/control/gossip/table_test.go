@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/meta"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
@@ -96,6 +97,7 @@ func TestOneBrokenLinkCondemnsNobodyForLong(t *testing.T) {
 }
 
 func TestLargeClusterLearnsOfAZoneAtConstantCost(t *testing.T) {
+	tier.Long(t)
 	var cost [2][2]int
 	for i, size := range []int{100, 1000} {
 		c := newCrowd(size)

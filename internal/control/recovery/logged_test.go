@@ -11,11 +11,13 @@ import (
 	"shoal/internal/control/meta"
 	"shoal/internal/control/recovery"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
 // The survivor cannot tell whether the others committed the entry, and the node joined.
 func TestANodeThatOnlyTheMetaLogKnowsOfMustBeNamed(t *testing.T) {
+	tier.Long(t)
 	c := start(t, 3)
 	c.run(0, insertOrder)
 	var leader topology.NodeID

@@ -16,10 +16,12 @@ import (
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
 	"shoal/internal/system/wait"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
 func TestAReplacementThatWaitsToJoinDoesNotStopARecovery(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	var config node.Config
 	c := scene{nodetest.Start(t, 3, func(each *node.Config) { config = *each }), t}
@@ -56,6 +58,7 @@ func TestAReplacementThatWaitsToJoinDoesNotStopARecovery(t *testing.T) {
 }
 
 func TestAReplacementThatDiedBeforeItWasAdmittedDoesNotStopARecovery(t *testing.T) {
+	tier.Long(t)
 	c := start(t, 3)
 	c.run(0, insertOrder)
 	c.expectCount(2, "work_orders", 1)

@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/control/meta"
 	"shoal/internal/server/node"
+	"shoal/internal/tests/tier"
 )
 
 // joinUnheard returns a cluster in which node 4 joined while node 3 was down. Only node 3 is up.
@@ -49,6 +50,7 @@ func (c scene) expectHealthy(slots ...int) {
 }
 
 func TestANodeThatNoSurvivorHeardOfIsShutOut(t *testing.T) {
+	tier.Long(t)
 	c := joinUnheard(t, func(scene) {})
 	c.recover(2, 1, 2)
 	c.expectShutOut(3)
@@ -59,6 +61,7 @@ func TestANodeThatNoSurvivorHeardOfIsShutOut(t *testing.T) {
 }
 
 func TestANodeThatNoSurvivorHeardOfMayBeNamedAsLost(t *testing.T) {
+	tier.Long(t)
 	c := joinUnheard(t, func(scene) {})
 	c.recover(2, 1, 2, 4)
 	c.expectShutOut(3)
@@ -71,6 +74,7 @@ func TestANodeThatNoSurvivorHeardOfMayBeNamedAsLost(t *testing.T) {
 }
 
 func TestALostHistoryThatRemovedTheSurvivorCannotEvictIt(t *testing.T) {
+	tier.Long(t)
 	c := joinUnheard(t, func(c scene) {
 		c.Eventually(func(ctx context.Context) error { return c.Node(3).Meta().SetNodeState(ctx, 3, meta.Removed) })
 		c.Stop(3)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/control/recovery"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -18,6 +19,7 @@ import (
 )
 
 func TestARevivedRangeFreezesAgainWhatItHadMissed(t *testing.T) {
+	tier.Long(t)
 	c := withIdleNodes(t, 1)
 	c.run(0, `CREATE MATERIALIZED VIEW IF NOT EXISTS yearly WITH (timescaledb.continuous) AS
 		SELECT time_bucket('1000 days', ts), count(*), sum(value) FROM readings WHERE device = 'old' GROUP BY 1`)
@@ -70,6 +72,7 @@ func (c scene) recoverAndMend() {
 const countsByDevice = "SELECT string_agg(device || n, ' ' ORDER BY device) FROM (SELECT device, sum(count) AS n FROM v GROUP BY 1) counts"
 
 func TestARevivedRangeFreezesNoBucketThatWasDeletedOrOlderThanItsRollup(t *testing.T) {
+	tier.Long(t)
 	c := withIdleNodes(t, 1)
 	c.freezeThrough(2400)
 	c.rollUp("v", "1 min")
@@ -120,6 +123,7 @@ func withTwoRanges(t *testing.T) scene {
 }
 
 func TestASnapshotFromBeforeARecoveryReadsNoUnmendedRollup(t *testing.T) {
+	tier.Long(t)
 	c := withTwoRanges(t)
 	c.Stop(2)
 	c.freezeThrough(3000)
@@ -139,6 +143,7 @@ func TestASnapshotFromBeforeARecoveryReadsNoUnmendedRollup(t *testing.T) {
 }
 
 func TestARollupIsRefusedUntilWhicheverNodeLeadsItsRangeHasMendedIt(t *testing.T) {
+	tier.Long(t)
 	c := withTwoRanges(t)
 	c.run(0, createByName)
 	// No mending gets past a roll-up that cannot be bound.
@@ -170,6 +175,7 @@ func TestARollupIsRefusedUntilWhicheverNodeLeadsItsRangeHasMendedIt(t *testing.T
 
 // Freeing does not always wait for a replica that is down.
 func TestAPlanNamesTheBucketsThatASurvivorCannotFreezeAgain(t *testing.T) {
+	tier.Long(t)
 	c := withIdleNodes(t, 0)
 	c.rollUp("v", "1 min")
 	c.freezeThrough(3000)
@@ -205,6 +211,7 @@ func (c scene) awaitFreeing(slot int) {
 
 // While a disk is full, freeing waits for no node that is down.
 func TestBucketsThatASurvivorCannotFreezeAgainAreRefusedUntilTheirLossIsAccepted(t *testing.T) {
+	tier.Long(t)
 	c := withTwoRanges(t)
 	c.run(0, createByName)
 	c.freezeThrough(2400)
@@ -267,6 +274,7 @@ func (c scene) expectRefusal(slot int, reason string, statements ...string) {
 }
 
 func TestASurvivorThatHasMissedNothingThatItFreedRefusesNoBucket(t *testing.T) {
+	tier.Long(t)
 	c := withIdleNodes(t, 0)
 	c.rollUp("v", "1 min")
 	c.freezeThrough(3000)
@@ -281,6 +289,7 @@ func TestASurvivorThatHasMissedNothingThatItFreedRefusesNoBucket(t *testing.T) {
 }
 
 func TestAMendingThatItsLeadersHaveFailedForAnHourInAllLeavesItsBucketsRefused(t *testing.T) {
+	tier.Long(t)
 	c := withIdleNodes(t, 0)
 	c.rollUp("v", "1 min")
 	c.rollUp("unbound", "1 min")

@@ -16,6 +16,7 @@ import (
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/storage/segment"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
@@ -36,6 +37,7 @@ func sendOrder(t *testing.T, c *nodetest.Cluster, slot int, order recovery.Order
 const countAll = "SELECT count(*) FROM readings WHERE value <> 0.5"
 
 func TestARecoveryGivesUpOnlyTheSegmentsThatNoNodeHas(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.SealSoon)
 	c.SealHistory(0, "readings", "d", "2024-01-01")
@@ -57,6 +59,7 @@ func TestARecoveryGivesUpOnlyTheSegmentsThatNoNodeHas(t *testing.T) {
 }
 
 func TestARecoveryGivesUpDamagedCopiesOnlyIfTheyCannotMendEachOther(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.SealSoon)
 	c.SealHistory(0, "readings", "d", "2024-01-01")
@@ -95,6 +98,7 @@ func TestARecoveryGivesUpDamagedCopiesOnlyIfTheyCannotMendEachOther(t *testing.T
 }
 
 func TestSegmentsThatARevivedReplicaMissedAreSetAside(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.SealSoon)
 	c.Crash(2)
@@ -128,6 +132,7 @@ func TestSegmentsThatARevivedReplicaMissedAreSetAside(t *testing.T) {
 }
 
 func TestHistoryThatIsGivenUpGoesAtOnceAndStaysWhenItIsLoadedAgain(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	// Readings that are so close together stay in memory after their seal.
 	const each = 20_000

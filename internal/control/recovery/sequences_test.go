@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 )
 
@@ -31,6 +32,7 @@ func (c scene) nextValue(slot int) (id int) {
 }
 
 func TestNoValueThatASurvivingRowHasIsGivenOutAgain(t *testing.T) {
+	tier.Long(t)
 	c := withIdleNodes(t, 1)
 	c.run(0, numbered)
 	// Node 3 has only the counters, and node 4 only the rows.
@@ -48,6 +50,7 @@ func TestNoValueThatASurvivingRowHasIsGivenOutAgain(t *testing.T) {
 }
 
 func TestKeysWithNoReplicaDoNotKeepSequencesStopped(t *testing.T) {
+	tier.Long(t)
 	c := withIdleNodes(t, 1)
 	c.run(0, numbered)
 	c.run(0, "SELECT shoal.split('p', 'l', 'm')")

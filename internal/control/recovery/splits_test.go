@@ -14,6 +14,7 @@ import (
 	"shoal/internal/control/recovery"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -123,6 +124,7 @@ func TestACopyThatMissedASplitBringsBackThePiecesThatAreGone(t *testing.T) {
 
 // Nodes 4 to 6 are copied before a range moves to them, and the others after.
 func TestARangeThatMovedBetweenTheCopiesIsRefusedAndNeverEmpty(t *testing.T) {
+	tier.Long(t)
 	c := withIdleNodes(t, 3)
 	c.run(1, "SELECT shoal.split('p', 'l', 'z')")
 	var copies [6]*vfs.MemFS

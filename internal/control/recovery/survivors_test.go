@@ -16,6 +16,7 @@ import (
 	"shoal/internal/network/transport"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -80,6 +81,7 @@ func (c scene) recover(slot int, lost ...topology.NodeID) {
 const insertOrder = "INSERT INTO work_orders (plant, line, device, id) VALUES ('p', 'l', 'd', 1) ON CONFLICT DO NOTHING"
 
 func TestANodeWhoseDiskHasFailedIsNotTakenToHoldNothing(t *testing.T) {
+	tier.Long(t)
 	c := start(t, 3)
 	c.SetFaults(0, fault.Plan{Isolate: true})
 	c.run(1, insertOrder)
@@ -105,6 +107,7 @@ func TestANodeWhoseDiskHasFailedIsNotTakenToHoldNothing(t *testing.T) {
 }
 
 func TestTheClockRestartsWhenASurvivingKeeperHasForgotten(t *testing.T) {
+	tier.Long(t)
 	c := start(t, 3)
 	c.run(0, insertOrder)
 	c.expectCount(0, "work_orders", 1)

@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/network/pki"
 	"shoal/internal/network/transport"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -51,6 +52,7 @@ func expectGivenUp(t *testing.T, call func(context.Context) error) {
 }
 
 func TestAnOrderEndsWhenTheNodeThatTookItFallsSilent(t *testing.T) {
+	tier.Long(t)
 	caller, address := silentNode(t)
 	expectGivenUp(t, func(ctx context.Context) error {
 		_, err := Send(ctx, caller, address, Order{})
@@ -59,6 +61,7 @@ func TestAnOrderEndsWhenTheNodeThatTookItFallsSilent(t *testing.T) {
 }
 
 func TestASalvageEndsWhenItsSurvivorFallsSilent(t *testing.T) {
+	tier.Long(t)
 	caller, _ := silentNode(t)
 	described := &topology.Range{ID: topology.FirstDeviceRange, Span: keys.Span{Start: keys.FirstDevice, End: keys.Max}}
 	survivor, donor := Copy{Range: described, Node: 2}, Copy{Range: described, Node: 1, Complete: true}

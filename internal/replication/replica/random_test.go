@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
@@ -20,7 +21,7 @@ const testKeys = 24
 // TestRandomFaults overlaps faults with constant changes to ranges. Afterwards the
 // cluster must come to rest by itself, and agree with every answer that it gave.
 func TestRandomFaults(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+tier.Seeds(*seedCount); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runRandomFaults(t, seed)

@@ -10,6 +10,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
@@ -113,6 +114,7 @@ func (c recoveryScene) consistentCount(node topology.NodeID) int {
 }
 
 func TestARecoveryDeletesHistoryThatCameAheadOfTheLog(t *testing.T) {
+	tier.Long(t)
 	c := newRecoveryScene(t)
 	c.loadWithoutHistory()
 	c.withhold(kindHistory, kindRaft, kindOffer)

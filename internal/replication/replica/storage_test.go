@@ -14,6 +14,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage"
 	storagecommand "shoal/internal/storage/command"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
@@ -80,6 +81,7 @@ func (c *liveCluster) status(node topology.NodeID) RangeStatus {
 // Each follower in turn falls behind by more than the log, while no history gets
 // through. Then the leader is gone for good.
 func TestRealStorageKeepsAllHistoryWhenADiskIsLostDuringCatchUp(t *testing.T) {
+	tier.Long(t)
 	c := newLiveCluster(t, 3, withRealStorage(t))
 	c.change(devices, AddVoter{2})
 	c.change(devices, AddVoter{3})

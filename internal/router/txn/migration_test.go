@@ -15,6 +15,7 @@ import (
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -115,6 +116,7 @@ func (d *dying) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) e
 }
 
 func TestTheMetaRangesLeaderFinishesACommitThatDied(t *testing.T) {
+	tier.Long(t)
 	c := nodetest.Start(t, 1)
 	conn, n := c.Connect(0), c.Node(0)
 	run(t, conn, "CREATE TABLE old (id int); INSERT INTO old VALUES (7)")

@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/server/console"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 // clicks waits for a link with the given words, and follows it.
@@ -19,6 +20,7 @@ func clicks(id, words string) action {
 }
 
 func TestAnEngineerFindsAndPlotsASensorWithNoSQL(t *testing.T) {
+	tier.Long(t)
 	const odd = `Pômpe "Été" & o'k/<b id=injected>`
 	cluster := nodetest.Start(t, 1)
 	connection := cluster.Connect(0)
@@ -84,6 +86,7 @@ func TestALoginKeepsItsUserWhoMayHaveAColon(t *testing.T) {
 }
 
 func TestAPageThatOpensLaterShowsWhatWentWrong(t *testing.T) {
+	tier.Long(t)
 	cluster := nodetest.Start(t, 3)
 	cluster.AwaitReplication()
 	connection := cluster.Connect(0)

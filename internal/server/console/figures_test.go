@@ -10,9 +10,11 @@ import (
 
 	"shoal/internal/server/console"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 func TestPostsThatFindNoMajorityCountAsErrors(t *testing.T) {
+	tier.Long(t)
 	cluster := nodetest.Start(t, 3)
 	cluster.AwaitReplication()
 	cluster.Crash(1, 2)
@@ -33,6 +35,7 @@ func TestPostsThatFindNoMajorityCountAsErrors(t *testing.T) {
 }
 
 func TestTrafficThatLacksALostNodesPartIsMarked(t *testing.T) {
+	tier.Long(t)
 	cluster := nodetest.Start(t, 3)
 	cluster.AwaitReplication()
 	step := loggedIn(t, cluster)
@@ -64,6 +67,7 @@ func TestEveryChangeThatIsUndoneIsMarked(t *testing.T) {
 }
 
 func TestListsFollowTheCluster(t *testing.T) {
+	tier.Long(t)
 	cluster := nodetest.Start(t, 1)
 	step := loggedIn(t, cluster)
 	step("no readings", visits(""), shows("plant-names", "No plant"))

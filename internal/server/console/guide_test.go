@@ -13,6 +13,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/cli/clitest"
 )
 
@@ -20,6 +21,7 @@ func TestMain(m *testing.M) { clitest.Main(m) }
 
 // TestTheGuideLeadsToAChart runs the commands of docs/use/guide.md as they are written, but on free ports.
 func TestTheGuideLeadsToAChart(t *testing.T) {
+	tier.Long(t)
 	check := func(err error) {
 		t.Helper()
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"shoal/internal/server/console"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 // holds waits until an expression is true of the page.
@@ -144,6 +145,7 @@ func TestOverviewCountsInsertsAndKnowsItsOwnFullDisk(t *testing.T) {
 }
 
 func TestPageSaysWhatIsWrongOrUnknown(t *testing.T) {
+	tier.Long(t)
 	cluster := nodetest.Start(t, 3)
 	step := loggedIn(t, cluster)
 	// The overview passes through window.change.

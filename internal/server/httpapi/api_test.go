@@ -17,6 +17,7 @@ import (
 
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 )
 
 const tags = "readings,plant=p,line=l,device=d"
@@ -114,6 +115,7 @@ func TestEveryWriteCase(t *testing.T) {
 }
 
 func TestCutOffNodeDoesNotCallANewTableUnknown(t *testing.T) {
+	tier.Long(t)
 	cluster := nodetest.Start(t, 3)
 	cluster.AwaitReplication()
 	cluster.SetFaults(2, fault.Plan{Isolate: true})

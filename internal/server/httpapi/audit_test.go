@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 func awaitText(t *testing.T, connection *pgx.Conn, query, want string) {
@@ -23,6 +24,7 @@ func awaitText(t *testing.T, connection *pgx.Conn, query, want string) {
 }
 
 func TestTheAuditLogSaysWhoChangedWhatAndFromWhere(t *testing.T) {
+	tier.Long(t)
 	cluster := nodetest.Start(t, 3)
 	cluster.AwaitReplication()
 	admin, auditor := cluster.Connect(0), cluster.Connect(1)

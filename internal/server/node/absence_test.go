@@ -10,10 +10,12 @@ import (
 	"shoal/internal/network/transport"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
 func TestAPausedMajorityAcknowledgesNoWriteAfterARecoveryWithoutIt(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c, lost := nodetest.Start(t, 3), []topology.NodeID{1, 2}
 	c.Stop(0)

@@ -14,6 +14,7 @@ import (
 
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/sqlstate"
 )
@@ -117,6 +118,7 @@ func TestSessionsAreSeenAndStoppedFromAnyNode(t *testing.T) {
 }
 
 func TestAStatementEndsWithItsClientOrItsUser(t *testing.T) {
+	tier.Long(t)
 	s := startSessions(t, 2)
 	ann, bob := s.login("ann", 1), s.login("bob", 1)
 	ann.PgConn().Frontend().Send(&pgproto3.Query{String: endless})
@@ -155,6 +157,7 @@ func TestTimeoutsComeFromTheSessionThenTheUserThenTheCluster(t *testing.T) {
 }
 
 func TestIdleCursorsLoseTheirMemoryOnlyWhenOthersNeedIt(t *testing.T) {
+	tier.Long(t)
 	s := startSessions(t, 1, func(config *node.Config) { config.MemoryBytes = 256 << 20 })
 	// The rows share one string, so this holds far less than it is charged for.
 	sort := "SELECT n FROM unnest(ARRAY[repeat('x', 4000)]) s, generate_series(1, 15000) n ORDER BY s, n DESC"

@@ -17,6 +17,7 @@ import (
 	"shoal/internal/storage/archive"
 	"shoal/internal/system/objects"
 	"shoal/internal/system/objects/s3test"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/sqlstate"
 )
@@ -45,6 +46,7 @@ func (a archiving) outliveCopies(store objects.Store) (copies []*vfs.MemFS, putB
 }
 
 func TestARestoreOfEveryNodeNamesTheObjectsThatAreGoneBeforeItGivesThemUp(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	copies, putBack := a.outliveCopies(a.awaitMoved())
 	a.Crash(0, 1, 2)
@@ -68,6 +70,7 @@ func TestARestoreOfEveryNodeNamesTheObjectsThatAreGoneBeforeItGivesThemUp(t *tes
 }
 
 func TestARecoveryGivesUpNoObjectThatVanishedAfterItsPlanWasShown(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	store := a.awaitMoved()
 	name := a.awaitObjects(store, 1)[0].Name
@@ -85,6 +88,7 @@ func TestARecoveryGivesUpNoObjectThatVanishedAfterItsPlanWasShown(t *testing.T) 
 }
 
 func TestNoObjectIsDeletedWhileANodeThatMayHoldALostHistoryIsDown(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None), func(config *node.Config) { config.DeadAfter = 2 * time.Second })
 	store := a.awaitMoved()
 	a.Crash(0, 1, 2)
@@ -132,6 +136,7 @@ func TestACopyRefusesToReadHistoryThatItsOriginalHasDeletedFromTheBucket(t *test
 }
 
 func TestACloneSignsItsBucketWhileItWaitsForANode(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None), func(config *node.Config) { config.DeadAfter = time.Hour })
 	store := a.awaitMoved()
 	a.Crash(0, 1, 2)

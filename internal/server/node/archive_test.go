@@ -22,6 +22,7 @@ import (
 	"shoal/internal/system/fault"
 	"shoal/internal/system/objects"
 	"shoal/internal/system/objects/s3test"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/sqlstate"
@@ -105,6 +106,7 @@ func (a archiving) order(slot int, order recovery.Order) (plan recovery.Plan) {
 }
 
 func TestOldHistoryMovesToABucketThatFailsAndComesBack(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Sometimes(1, 4, s3test.Passing...))
 	a.Await(0, "", "SELECT shoal.split('p', 'l', 'd')")
 	store := a.awaitMoved()
@@ -118,6 +120,7 @@ func TestOldHistoryMovesToABucketThatFailsAndComesBack(t *testing.T) {
 }
 
 func TestHistoryStaysOnDiskUntilItsUploadIsReadBackSound(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.FlipReply))
 	a.Await(0, "t", "SELECT bool_and(object IS NULL AND problem LIKE '%damaged%') FROM shoal.segments")
 	a.server.SetFaults(s3test.Always(s3test.None))
@@ -125,6 +128,7 @@ func TestHistoryStaysOnDiskUntilItsUploadIsReadBackSound(t *testing.T) {
 }
 
 func TestABucketThatStallsFailsOnlyTheReadsThatNeedIt(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	a.awaitMoved()
 	a.server.SetFaults(s3test.Always(s3test.Stall))
@@ -140,6 +144,7 @@ func TestABucketThatStallsFailsOnlyTheReadsThatNeedIt(t *testing.T) {
 }
 
 func TestAQueryOutwaitsASlowBucketOnAnotherNodeAndIsThenCached(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	a.awaitMoved()
 	a.Await(0, "", "ALTER SYSTEM SET shoal.balancing = off")
@@ -169,6 +174,7 @@ func TestAQueryOutwaitsASlowBucketOnAnotherNodeAndIsThenCached(t *testing.T) {
 }
 
 func TestReadingsInTheBucketAreDeletedFromThere(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	store := a.awaitMoved()
 	before := a.awaitObjects(store, 1)[0]
@@ -179,6 +185,7 @@ func TestReadingsInTheBucketAreDeletedFromThere(t *testing.T) {
 }
 
 func TestAClusterFromCopiedFoldersLeavesItsSourcesObjectsAlone(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	source := a.awaitMoved()
 	a.Crash(0, 1, 2)
@@ -230,6 +237,7 @@ func (a archiving) sweepAll() {
 const someUnclaimed = "SELECT sum(unclaimed_bytes) > 0 FROM shoal.archives"
 
 func TestACloneDeletesNothingOfAnOriginalThatHasNotRunSince(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	a.awaitMoved()
 	original := a.swap(nil)
@@ -247,6 +255,7 @@ func (a archiving) skipTime(by time.Duration) {
 
 // The running nodes stand for the clone, which has all of the original's memory and finds only that time has passed.
 func TestACloneOfASuspendedClusterWithItsMemoryDeletesNothingOfTheOriginal(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	a.awaitMoved()
 	original := []*vfs.MemFS{a.CopyDisk(0), a.CopyDisk(1), a.CopyDisk(2)}
@@ -266,6 +275,7 @@ func (a archiving) keepFor(further time.Duration) {
 }
 
 func TestHistoryExpiresFromTheBucketAfterAPowerCutOfAllNodes(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	a.keepFor(time.Hour)
 	store := a.awaitMoved()
@@ -307,6 +317,7 @@ func TestACloneLetsExpireOnlyWhatItsOriginalCannotNeed(t *testing.T) {
 
 // Two clusters that run on from the same memory would otherwise take each other's sign for their own.
 func TestAClusterKeepsReplacingItsSign(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	store, seen := a.awaitMoved(), map[string]bool{}
 	a.Eventually(func(ctx context.Context) error {
@@ -322,6 +333,7 @@ func TestAClusterKeepsReplacingItsSign(t *testing.T) {
 }
 
 func TestACloneAndItsOriginalKeepWhatEachHasAdded(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	a.awaitMoved()
 	other := a.swap(nil)
@@ -338,6 +350,7 @@ func TestACloneAndItsOriginalKeepWhatEachHasAdded(t *testing.T) {
 }
 
 func TestAnHeirDeletesWhatItHasClaimedAndTheOtherCopyThenSaysSo(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	store := a.awaitMoved()
 	other := a.swap(nil)
@@ -355,6 +368,7 @@ func TestAnHeirDeletesWhatItHasClaimedAndTheOtherCopyThenSaysSo(t *testing.T) {
 }
 
 func TestAClusterDeletesNothingBesideTheSignOfACopyUntilItIsToldTo(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	store := a.awaitMoved()
 	if err := objects.Write(t.Context(), store, archive.SignPrefix+"copy", nil); err != nil {
@@ -368,6 +382,7 @@ func TestAClusterDeletesNothingBesideTheSignOfACopyUntilItIsToldTo(t *testing.T)
 }
 
 func TestAClusterKeepsItsBucketThroughRestartsThatNoCopyCouldHave(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	store := a.awaitMoved()
 	a.Crash(0)
@@ -382,6 +397,7 @@ func TestAClusterKeepsItsBucketThroughRestartsThatNoCopyCouldHave(t *testing.T) 
 }
 
 func TestAnObjectThatIsGoneIsShownAndCanBeGivenUp(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	store := a.awaitMoved()
 	if err := store.Delete(t.Context(), a.awaitObjects(store, 1)[0].Name); err != nil {
@@ -398,6 +414,7 @@ func TestAnObjectThatIsGoneIsShownAndCanBeGivenUp(t *testing.T) {
 }
 
 func TestABackupHasTheHistoryInTheBucketAndARestoreUsesAPlaceOfItsOwn(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	source, dir := a.awaitMoved(), t.TempDir()
 	if _, err := backup.Write(t.Context(), client.Target{a.SQLURL(0)}, dir, backup.Options{}); err != nil {
@@ -414,6 +431,7 @@ func TestABackupHasTheHistoryInTheBucketAndARestoreUsesAPlaceOfItsOwn(t *testing
 }
 
 func TestADamagedObjectIsReportedAndCanBeGivenUp(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	store := a.awaitMoved()
 	object := a.awaitObjects(store, 1)[0]
@@ -431,6 +449,7 @@ func TestADamagedObjectIsReportedAndCanBeGivenUp(t *testing.T) {
 }
 
 func TestARevivedReplicaThatMissedAMoveToTheBucketFindsItsHistoryThere(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.Fail))
 	a.Await(2, "t", "SELECT count(*) > 0 FROM shoal.weak_segments WHERE problem LIKE '%cannot use the bucket%'")
 	a.Eventually(func(context.Context) error {
@@ -452,6 +471,7 @@ func TestARevivedReplicaThatMissedAMoveToTheBucketFindsItsHistoryThere(t *testin
 }
 
 func TestACopyLeavesTheSignOfTheClusterThatItWasMadeFrom(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	store := a.awaitMoved()
 	a.swap(nil)
@@ -466,6 +486,7 @@ func TestACopyLeavesTheSignOfTheClusterThatItWasMadeFrom(t *testing.T) {
 }
 
 func TestDeletedReadingsLeaveTheCacheOfTheBucket(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	id := a.awaitObjects(a.awaitMoved(), 1)[0].Name
 	cached := func() (blocks []string) {

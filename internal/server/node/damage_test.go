@@ -18,6 +18,7 @@ import (
 	"shoal/internal/storage"
 	"shoal/internal/system/durable"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
@@ -133,6 +134,7 @@ func TestWhatWasSetAsideIsNeverDeleted(t *testing.T) {
 
 // Each node loses a block with the newest rows of two plants. None has a row of the plant between them.
 func TestDamageOnEveryNodeSparesTheRangeWhoseRowsLieBetween(t *testing.T) {
+	tier.Long(t)
 	s := startSessions(t, 3)
 	loadPlants(s)
 	restart := func(change func(disk vfs.FS, slot int)) {

@@ -13,10 +13,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 )
 
 func TestReadingsExpireWhileASearchForTextsWaitsForHistory(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	var stalls, searching atomic.Bool
 	c := nodetest.Start(t, 1, nodetest.SealSoon)

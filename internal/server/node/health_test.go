@@ -15,6 +15,7 @@ import (
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
@@ -62,6 +63,7 @@ func TestNodeIsNotReadyWhileItsRangeHasNoMajority(t *testing.T) {
 }
 
 func TestDeathAndReturnAreEvents(t *testing.T) {
+	tier.Long(t)
 	c := nodetest.Start(t, 3, quickRepair)
 	connection := c.Connect(0)
 	await := func(query string) {
@@ -86,6 +88,7 @@ func TestExpiredCertificateIsNamed(t *testing.T) {
 }
 
 func TestAnEmptiedNodeWithANewAddressIsReadyOnlyOnceItsReplicasAreBack(t *testing.T) {
+	tier.Long(t)
 	started := 0
 	c := nodetest.Start(t, 3, quickRepair, func(config *node.Config) {
 		config.Machine, started = fmt.Sprint("machine", started%3), started+1
@@ -153,6 +156,7 @@ func TestANewNodeDoesNotWaitForOneWhosePlaceItCannotTake(t *testing.T) {
 }
 
 func TestARestartedNodeIsReadyOnlyOnceItHasWhatItMissed(t *testing.T) {
+	tier.Long(t)
 	c := nodetest.Start(t, 3, func(config *node.Config) {
 		config.DeadAfter, config.Tuning = time.Hour, replica.DefaultTuning()
 		config.Tuning.RetainBytes = 1
@@ -187,6 +191,7 @@ func TestARestartedNodeIsReadyOnlyOnceItHasWhatItMissed(t *testing.T) {
 }
 
 func TestAnEmptiedKeeperWithNoReplicaIsReadyOnlyOnceTheClockCanLoseAnother(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3)
 	connection := c.Connect(0)

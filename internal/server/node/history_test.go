@@ -16,6 +16,7 @@ import (
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -33,6 +34,7 @@ func deviceRange(c *nodetest.Cluster, slot int) (leader int, voters []int) {
 }
 
 func TestTheListOfSegmentsLeavesOutNoRangeInSilence(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.SealSoon)
 	c.Await(0, "", "ALTER SYSTEM SET shoal.balancing = off")
@@ -57,6 +59,7 @@ func TestTheListOfSegmentsLeavesOutNoRangeInSilence(t *testing.T) {
 }
 
 func TestADeadNodeWithTheLastCopyOfANewSegmentIsNotRelieved(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.SealSoon, func(config *node.Config) { config.Segments.Lifetime = time.Hour })
 	c.SealHistory(0, "readings", "d", "2024-01-01")
@@ -106,6 +109,7 @@ func TestCopiesOnADeadDiskDoNotCount(t *testing.T) {
 }
 
 func TestAZoneIsNotReadyBeforeItHasItsVoters(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	zones := []string{"a", "a", "b", "c"}
 	c := nodetest.Start(t, 3, func(config *node.Config) { config.Zone, zones = zones[0], zones[1:] })

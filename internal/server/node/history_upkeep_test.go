@@ -13,6 +13,7 @@ import (
 
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 // damageSegments changes a byte in the middle of each copy of a slot that is down.
@@ -33,6 +34,7 @@ func damageSegments(t *testing.T, c *nodetest.Cluster, slot int) {
 }
 
 func TestTheScrubFindsADamagedSegmentSoonAfterAStart(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.SealSoon, func(config *node.Config) { config.Segments.ScrubAfter = time.Millisecond })
 	c.SealHistory(0, "readings", "d", "2024-01-01")
@@ -45,6 +47,7 @@ func TestTheScrubFindsADamagedSegmentSoonAfterAStart(t *testing.T) {
 }
 
 func TestADrainSaysThatEveryCopyOfASegmentIsDamaged(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.SealSoon)
 	c.SealHistory(0, "readings", "d", "2024-01-01")
@@ -64,6 +67,7 @@ func TestADrainSaysThatEveryCopyOfASegmentIsDamaged(t *testing.T) {
 }
 
 func TestDeletedReadingsLeaveAFileThatAnotherRangeShares(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.SealSoon, func(config *node.Config) { config.Segments.KeepRetired = time.Second })
 	c.Await(0, "", "INSERT INTO readings SELECT 'p', 'l', d, 's', timestamptz '2024-01-01' + n * interval '1 s', sin(n) FROM generate_series(1, 3000) n, unnest('{a,b}'::text[]) d")
@@ -124,6 +128,7 @@ func TestANodeThatIsNoLongerAVoterGivesUpItsCopies(t *testing.T) {
 }
 
 func TestAReplicaThatHasDivergedKeepsItsSegments(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.SealSoon, func(config *node.Config) { config.Segments.KeepRetired, config.DeadAfter = time.Second, 2*time.Second })
 	awaitGone := func(slot int, gone func(map[string]int) bool) {

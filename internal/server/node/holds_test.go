@@ -8,12 +8,11 @@ import (
 
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 )
 
 func TestACursorOutlastsTheUsualLifeOfASnapshot(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes longer than a snapshot usually lasts")
-	}
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3)
 	c.AwaitReplication()
@@ -35,6 +34,7 @@ func TestACursorOutlastsTheUsualLifeOfASnapshot(t *testing.T) {
 }
 
 func TestADeadNodesLockEndsThoughTheClocksStepBack(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3)
 	for slot := range 3 {

@@ -15,6 +15,7 @@ import (
 	"shoal/internal/router/choose/roles"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 )
 
@@ -103,6 +104,7 @@ func TestQuietNodesWorkThroughHubs(t *testing.T) {
 }
 
 func TestHubsKeepCopiesOfRangesThatNobodyHasRead(t *testing.T) {
+	tier.Long(t)
 	c, _, quiet := startWithHubs(t, func(config *node.Config) { config.StandingShares = 1 })
 	client := c.Connect(quiet[len(quiet)-1])
 	for _, statement := range []string{

@@ -13,6 +13,7 @@ import (
 
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 // unreplaceable refuses to rename some paths, or anything over them.
@@ -47,6 +48,7 @@ func withDamagedInodes(disk vfs.FS, paths []string) vfs.FS {
 }
 
 func TestANodeWithADamagedInodeOfASmallFileGetsReady(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	paths := []string{"node/clock", "node/meta", "node/view", "node/identity", "node/anchor", "node/lock"}
 	var last *node.Config
@@ -69,6 +71,7 @@ func TestANodeWithADamagedInodeOfASmallFileGetsReady(t *testing.T) {
 }
 
 func TestANodeWithDamagedInodesOfBothIdentitiesJoinsAsANewOne(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	paths := []string{"node/clock", "node/identity", "node/identity.spare"}
 	var last *node.Config

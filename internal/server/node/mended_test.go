@@ -8,11 +8,13 @@ import (
 
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/objects/s3test"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
 
 func TestABucketThatWasSetButNeverUsedIsTakenUp(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 1, useServer(s3test.Start(t)))
 	c.Eventually(func(ctx context.Context) error {

@@ -14,6 +14,7 @@ import (
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -58,6 +59,7 @@ func TestOneNodeKeepsItsDataThroughStopsAndCrashes(t *testing.T) {
 }
 
 func TestMajorityRestartsWithNoOperator(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3)
 	if _, err := c.Node(1).Admin().Split(t.Context(), keys.Device("p2", "l1", "d1")); err != nil {
@@ -99,6 +101,7 @@ func TestCatalogChangeIsSeenAtOnceEverywhere(t *testing.T) {
 }
 
 func TestEmptiedFolderIsANewNodeThatTakesOver(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3)
 	write(t, c, 0, 1)
@@ -128,12 +131,14 @@ func TestDeadKeeperIsReplaced(t *testing.T) {
 }
 
 func TestRestoredFilesCannotUndoAWrite(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	checkOldDisk(t, (*nodetest.Cluster).RestoreFiles, 0)
 }
 
 // Only a witness can expose a rolled-back volume, and two followers speak once a second.
 func TestWitnessedRollbackCannotUndoAWrite(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	checkOldDisk(t, (*nodetest.Cluster).RollBackVolume, 3*time.Second)
 }

@@ -6,9 +6,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 func TestAnOldDiskRejoinsThoughEveryNodeThatItKnowsHasBeenReplaced(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3)
 	first := c.CopyDisk(2)

@@ -15,10 +15,12 @@ import (
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
 func TestALostFileLeavesNodesReadyWhileAnotherIsDown(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.SealSoon)
 	c.SealHistory(0, "readings", "d", "2024-01-01")
@@ -35,6 +37,7 @@ func TestALostFileLeavesNodesReadyWhileAnotherIsDown(t *testing.T) {
 }
 
 func TestANodeThatWasCutOffIsNotReadyBeforeItHearsOfTheHistoryThatItMissed(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.SealSoon, func(config *node.Config) { config.DeadAfter = time.Hour })
 	c.Await(0, "", "ALTER SYSTEM SET shoal.balancing = off")
@@ -51,11 +54,13 @@ func TestANodeThatWasCutOffIsNotReadyBeforeItHearsOfTheHistoryThatItMissed(t *te
 }
 
 func TestARepairDoesNotTakeTheVoterOfAZoneThatHasReturned(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	returnDuringRepair(t, func(c *nodetest.Cluster) { c.Restart(2) })
 }
 
 func TestALeaderThatIsElectedAfterAZoneHasReturnedLeavesItItsVoter(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	returnDuringRepair(t, func(c *nodetest.Cluster) {
 		c.Crash(0, 1)

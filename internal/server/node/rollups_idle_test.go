@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 func TestFrozenReadingsAreFreedInAClusterThatNobodyReads(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 1)
 	for _, statement := range []string{

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 const (
@@ -61,6 +62,7 @@ func TestLostHistoryDoesNotKeepOtherDevicesFromBeingFrozen(t *testing.T) {
 }
 
 func TestFullMemoryDoesNotKeepARollupFromBeingFrozen(t *testing.T) {
+	tier.Long(t)
 	c := nodetest.Start(t, 1)
 	c.Await(0, "", createHourly)
 	c.Await(0, "", "INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-01', 1)")

@@ -8,9 +8,11 @@ import (
 
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 func TestARollupThatHasBeenReadFollowsEveryChangeOfSealedReadings(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 1, nodetest.SealSoon, func(config *node.Config) {
 		config.Segments.SealAge, config.Segments.FlattenAge, config.Segments.KeepRetired = time.Millisecond, time.Second, time.Second

@@ -11,10 +11,12 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 )
 
 func TestFullDisksRefuseNewDataAndNothingElse(t *testing.T) {
+	tier.Long(t)
 	s := startSessions(t, 3)
 	s.must(s.admin, "INSERT INTO equipment (plant, line, device) VALUES ('p', 'l', 'a'), ('p', 'l', 'b')")
 	saved := 0
@@ -135,6 +137,7 @@ func TestFullDisksDoNotKeepARollupFromLettingReadingsGo(t *testing.T) {
 }
 
 func TestFullDisksFreezeNoMoreThanTheyCanBearUntilThatIsFreed(t *testing.T) {
+	tier.Long(t)
 	s := startSessions(t, 1)
 	s.must(s.admin, "INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(60 * i), i FROM generate_series(1, 50000) i")
 	s.must(s.admin, "CREATE MATERIALIZED VIEW minutes WITH (timescaledb.continuous) AS SELECT time_bucket('1 min', ts), count(*), min(value), max(value) FROM readings GROUP BY 1")
@@ -150,6 +153,7 @@ func TestFullDisksFreezeNoMoreThanTheyCanBearUntilThatIsFreed(t *testing.T) {
 }
 
 func TestFreezingWaitsWhileFullDisksHaveNothingToLend(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 1)
 	c.Await(0, "", "INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(60 * i), i FROM generate_series(1, 5000) i")

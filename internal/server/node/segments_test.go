@@ -20,9 +20,11 @@ import (
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/memory"
+	"shoal/internal/tests/tier"
 )
 
 func TestSealedHistorySurvivesTheLossOfEveryDiskInTurn(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const devices, each = 20, 20_000
 	c := nodetest.Start(t, 4, nodetest.SealSoon)
@@ -115,6 +117,7 @@ func TestADrainedNodeHandsOverItsSegments(t *testing.T) {
 }
 
 func TestADrainHandsOverWhatOnlyABackupNeeds(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.SealSoon, func(config *node.Config) { config.Segments.KeepRetired = time.Second })
 	c.SealHistory(0, "readings", "d", "2024-01-01")
@@ -141,6 +144,7 @@ func TestADrainHandsOverWhatOnlyABackupNeeds(t *testing.T) {
 }
 
 func TestBacklogsWaitForSealsAndLiveReadingsGoOn(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 1, nodetest.SealSoon, func(config *node.Config) { config.MemoryBytes = memory.MinLimit })
 	c.Eventually(func(context.Context) error {
@@ -192,6 +196,7 @@ func TestBacklogsWaitForSealsAndLiveReadingsGoOn(t *testing.T) {
 }
 
 func TestADeadNodeThatMayHaveTheLastCopiesIsNotRelieved(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.SealSoon)
 	c.SealHistory(0, "readings", "d", "2024-01-01")
@@ -251,6 +256,7 @@ func TestAnUnnamedSegmentIsKeptForAWhileUnlessTheDisksAreFull(t *testing.T) {
 }
 
 func TestADeleteOfSealedReadingsMakesRoomWhenAllDisksAreFull(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.SealSoon, func(config *node.Config) {
 		config.Segments.KeepUnnamed, config.Segments.KeepRetired = time.Hour, time.Second
@@ -274,6 +280,7 @@ func TestADeleteOfSealedReadingsMakesRoomWhenAllDisksAreFull(t *testing.T) {
 }
 
 func TestANodeThatHistoryHasFilledComesBackOnceThatIsDropped(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	var last *node.Config
 	c := nodetest.Start(t, 3, nodetest.SealSoon, func(config *node.Config) { config.Segments.KeepUnnamed, last = time.Hour, config })
@@ -307,6 +314,7 @@ func TestANodeThatHistoryHasFilledComesBackOnceThatIsDropped(t *testing.T) {
 }
 
 func TestCensusesThatFollowEachOtherAtOnceAllHearTheNodes(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3)
 	c.Crash(2)

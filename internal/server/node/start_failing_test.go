@@ -14,10 +14,12 @@ import (
 
 	"shoal/internal/network/pki"
 	"shoal/internal/server/node"
+	"shoal/internal/tests/tier"
 )
 
 // A file system that has met an error turns read-only, or refuses what it finds corrupt.
 func TestANodeThatIsStartedOnAFailingFileSystemWaitsForIt(t *testing.T) {
+	tier.Long(t)
 	for _, cause := range []error{syscall.EROFS, syscall.EBADMSG} {
 		keys := t.TempDir()
 		if _, err := pki.Init(keys, nil); err != nil {

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/network/pki"
 	"shoal/internal/server/node"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 )
 
 // logLines passes on what a node logs.
@@ -44,6 +45,7 @@ func (l logLines) await(t *testing.T, ended chan error, text string) {
 }
 
 func TestANodeThatIsStartedOnAFullDiskWaitsForRoom(t *testing.T) {
+	tier.Long(t)
 	keys, faults := t.TempDir(), new(fault.Injector)
 	if _, err := pki.Init(keys, nil); err != nil {
 		t.Fatal(err)

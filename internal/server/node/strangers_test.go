@@ -13,6 +13,7 @@ import (
 
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 func dialAndSend(t *testing.T, address, text string) net.Conn {
@@ -27,6 +28,7 @@ func dialAndSend(t *testing.T, address, text string) net.Conn {
 }
 
 func TestStrangersNeitherPileUpNorShutOthersOut(t *testing.T) {
+	tier.Long(t)
 	const strangers, mostKept = 700, 512
 	cluster := nodetest.Start(t, 1, func(c *node.Config) { c.MemoryBytes = 256 << 20 })
 	addresses, session := cluster.Node(0).Addresses(), cluster.Connect(0)

@@ -14,6 +14,7 @@ import (
 
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 func must(t *testing.T, connection *pgx.Conn, text string) {
@@ -122,6 +123,7 @@ func TestLoneUpdateUnderARowLimitMeetsNoConflict(t *testing.T) {
 }
 
 func TestWhatASessionKeepsCountsTowardTheBudget(t *testing.T) {
+	tier.Long(t)
 	cluster := nodetest.Start(t, 1, func(c *node.Config) { c.MemoryBytes = 256 << 20 })
 	type messages = []pgproto3.FrontendMessage
 	megabyte := strings.Repeat("x", 1<<20)

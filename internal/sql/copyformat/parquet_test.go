@@ -15,6 +15,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"shoal/internal/system/memory"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
 )
@@ -78,6 +79,7 @@ func liveBytes() int64 {
 }
 
 func TestAnExportKeepsNoMoreMemoryThanItReserved(t *testing.T) {
+	tier.Long(t)
 	noise := make([]byte, 3<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	letters := hex.EncodeToString(noise)

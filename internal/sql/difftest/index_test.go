@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 // busyLine is a line with enough devices, and enough queries, for storage to index it by time.
@@ -157,6 +158,7 @@ func hasIndex(t *testing.T, cluster *nodetest.Cluster) bool {
 }
 
 func TestIndexedAnswersMatchPlainOnes(t *testing.T) {
+	tier.Long(t)
 	cluster := nodetest.Start(t, 3)
 	url := cluster.SQLURL(0)
 	l := &busyLine{t: t, random: rand.New(rand.NewPCG(*seed, 2)), servers: []*pgconn.PgConn{connect(t, url)}, now: dataStart}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 // rollups holds the columns and the query of each, after the names that all begin with.
@@ -54,6 +55,7 @@ func createRollups(t *testing.T, url, format string) {
 
 // The plain views are PostgreSQL's with -postgres, and otherwise those of another cluster.
 func TestRollupsMatchViewsOfReadingsThatNeverExpire(t *testing.T) {
+	tier.Long(t)
 	data, queries := newFleet(*seed, deviceNames, *dense), rollupQueries(*seed, *count/6)
 	var reference string
 	if *live {

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/system/objects/s3test"
+	"shoal/internal/tests/tier"
 )
 
 func mustOpen(t *testing.T, address string, env Env) Store {
@@ -94,6 +95,7 @@ func TestAFolderBehavesAsAMap(t *testing.T) {
 func TestABucket(t *testing.T) {
 	server := s3test.Start(t)
 	t.Run("BehavesAsAMapWhileRequestsFail", func(t *testing.T) {
+		tier.Long(t)
 		server.SetFaults(s3test.Sometimes(1, 3, s3test.Passing...))
 		behavesAsAMap(t, mustOpen(t, s3test.Address, server.Env), 100)
 		behavesAsAMap(t, mustOpen(t, s3test.Address+"/some/prefix/", server.Env), 150)

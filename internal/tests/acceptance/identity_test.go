@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/network/pki"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/cli/clitest"
 )
 
@@ -78,6 +79,7 @@ const countLiveNodes = "SELECT count(*) FROM shoal.nodes WHERE state = 'live'"
 
 // The only seed is no voter of the meta range, and starts last.
 func TestAClusterComesBackAtNewAddresses(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const seed = 4
 	s := newSite(t)

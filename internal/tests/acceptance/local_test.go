@@ -11,10 +11,12 @@ import (
 	"syscall"
 	"testing"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/cli/clitest"
 )
 
 func TestNodesAreRestartedAndReplacedByTheirArgv(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	dir := t.TempDir()
 	c := startCluster(t, dir, 3)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/cli/clitest"
 )
 
@@ -49,6 +50,7 @@ func checkUnlocked(dir string) error {
 }
 
 func TestAMigrationThatIsKilledAgainAndAgainLosesNothing(t *testing.T) {
+	tier.Long(t)
 	t.Setenv("SHOAL_TRUST_FILES", "true") // The files are copies.
 	for _, r := range releases {
 		t.Run(string(r), func(t *testing.T) {

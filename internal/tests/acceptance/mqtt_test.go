@@ -12,6 +12,7 @@ import (
 
 	"github.com/eclipse/paho.golang/paho"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/cli/clitest"
 	"shoal/internal/tools/mqtt/mqtttest"
 )
@@ -33,6 +34,7 @@ func subscribe(t *testing.T, flags ...string) *exec.Cmd {
 }
 
 func TestNoMessageIsLostOrDoubledWhenTheSubscriberOrANodeIsKilled(t *testing.T) {
+	tier.Long(t)
 	const devices, step = 7, 2000
 	dir, broker := t.TempDir(), mqtttest.Start(t)
 	c := startCluster(t, dir, 3)

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"shoal/internal/tests/tier"
 )
 
 const (
@@ -113,6 +115,7 @@ func (s session) awaitOnly(want, query string) {
 }
 
 func TestARolledBackVolumeCannotOutvoteAnAcknowledgedWrite(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := startCluster(t, t.TempDir(), 3)
 	c.connect(t, 0).await("", addDevice, "before")
@@ -134,6 +137,7 @@ func TestARolledBackVolumeCannotOutvoteAnAcknowledgedWrite(t *testing.T) {
 
 // This follows docs/operate/deploy.md. The snapshots are of different moments.
 func TestRestoringEveryNodeOnPurpose(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, nodes := range [][]int{{0}, {0, 1, 2}} {
 		dir := t.TempDir()

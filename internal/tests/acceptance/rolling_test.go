@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"testing"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/cli/clitest"
 	"shoal/internal/tools/torture"
 	"shoal/internal/values/version"
@@ -127,6 +128,7 @@ func TestUpgradeFromTheLastReleaseCanLoseANodeHalfway(t *testing.T) {
 }
 
 func TestUpgradeToTheNextRelease(t *testing.T) {
+	tier.Long(t)
 	own, next := clitest.Program(t), buildNextRelease(t)
 
 	t.Run("keeps every promise", func(t *testing.T) { upgradeUnderLoad(t, own, next) })

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/klauspost/compress/zstd"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/version"
 )
@@ -200,6 +201,7 @@ func (r release) expectAccess(t *testing.T, c *cluster, dir string) {
 }
 
 func TestReleasedClusterOpensWhole(t *testing.T) {
+	tier.Long(t)
 	t.Setenv("SHOAL_TRUST_FILES", "true") // The files are copies.
 	for _, r := range releases {
 		for _, ending := range []string{"stopped", "killed"} {
@@ -245,6 +247,7 @@ func TestReleasedClusterOpensWhole(t *testing.T) {
 }
 
 func TestReleasedBackupRestoresWhole(t *testing.T) {
+	tier.Long(t)
 	for _, r := range releases {
 		t.Run(string(r), func(t *testing.T) {
 			dir := t.TempDir()

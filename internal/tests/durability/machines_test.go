@@ -16,6 +16,7 @@ import (
 
 	server "shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 const countHistory = "SELECT count(*) FROM readings WHERE device = 'old' AND sin(value) < 2"
@@ -117,6 +118,7 @@ func TestHistorySurvivesWithAMajorityOfItsVotersAfterMovesAndMerges(t *testing.T
 }
 
 func TestHistoryThatLiesElsewhereIsReportedAndGoesToItsVoters(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c, count := startWithHistory(t, 3)
 	other := c.Add()

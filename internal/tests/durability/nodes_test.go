@@ -20,12 +20,14 @@ import (
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
 	"shoal/internal/system/objects/s3test"
+	"shoal/internal/tests/tier"
 )
 
 // TestWholeNodesKeepWhatWasAcknowledged cuts the power of whole nodes while they take definitions,
 // rows and readings, freeze roll-ups, move ranges, repair segments and move them to a bucket.
 // So it also covers the meta range, the catalog and the clock.
 func TestWholeNodesKeepWhatWasAcknowledged(t *testing.T) {
+	tier.Long(t)
 	bucket := s3test.Start(t)
 	bucket.SetFaults(s3test.Sometimes(1, 10, s3test.Passing...))
 	c := nodetest.Start(t, 4, func(config *realnode.Config) {

@@ -16,6 +16,7 @@ import (
 	realnode "shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/sqlstate"
 )
@@ -23,6 +24,7 @@ import (
 // TestSnapshotsHoldThroughAPowerCutInAStall cuts the power of some nodes while readers pass the writes that wait for the disks.
 // The clients use a fourth node, so that their transactions outlive the cut.
 func TestSnapshotsHoldThroughAPowerCutInAStall(t *testing.T) {
+	tier.Long(t)
 	c := nodetest.Start(t, 4, func(config *realnode.Config) { config.Logger = slog.New(slog.DiscardHandler) })
 	var acknowledged, repeated, lost atomic.Int64
 	var calm, cutting atomic.Bool

@@ -20,6 +20,7 @@ import (
 	"shoal/internal/storage"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/segment"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -36,7 +37,7 @@ var (
 // TestEveryReplicaHasWhatWasAcknowledged overlaps power cuts, kills, rollbacks, failed writes and slow disks with
 // writes of every kind, expiry, purges, seals, splits, merges, moves and read replicas. It runs in real time, so no run repeats.
 func TestEveryReplicaHasWhatWasAcknowledged(t *testing.T) {
-	for run := range *runs {
+	for run := range tier.Seeds(*runs) {
 		t.Run(fmt.Sprint(run), func(t *testing.T) {
 			t.Parallel()
 			newWorld(t).run()

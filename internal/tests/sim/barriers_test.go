@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 )
 
@@ -58,6 +59,7 @@ func TestATruncationHasTimeForItsStepsBetweenDistantNodes(t *testing.T) {
 }
 
 func TestATruncationIsRefusedInTimeAtEachStep(t *testing.T) {
+	tier.Long(t)
 	t.Run("near", func(t *testing.T) {
 		strikeEachStep(t, 5*time.Millisecond, stayNear, doubt.commitBehindBarrier, func(time.Duration) time.Duration { return 2 * time.Second })
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -56,6 +57,7 @@ func playStalls(t *testing.T, aimed fault) {
 
 // The longest stall outlasts the keepers' ceilings.
 func TestReadersDoNotNoticeThatAllDisksStall(t *testing.T) {
+	tier.Long(t)
 	for _, stall := range []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second} {
 		for _, pause := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
 			t.Run(fmt.Sprintf("for %v, with a read every %v", stall, pause), func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
 	"shoal/internal/router/sched"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -189,6 +190,7 @@ func increment(ctx context.Context, r *router.Router, counters map[int]int, devi
 
 // Eight clients, two on each node, each change two of four ranges' rows again and again. None sends a refused request again.
 func TestContendingTransfersAllCommitInTime(t *testing.T) {
+	tier.Long(t)
 	const nodes, accounts, clients, each = 4, 4, 8, 30
 	for _, delay := range []time.Duration{0, time.Millisecond, 3 * time.Millisecond} {
 		stage(t, nodes, func(s *scene) {
@@ -363,6 +365,7 @@ func TestACommitKeepsItsPlaceAcrossAnotherOfItsRequest(t *testing.T) {
 }
 
 func TestALargeUpdateGetsPastABusyWriterOfOneOfItsRows(t *testing.T) {
+	tier.Long(t)
 	starved := false
 	stage(t, 3, func(s *scene) {
 		for _, n := range s.nodes {

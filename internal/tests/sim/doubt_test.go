@@ -11,6 +11,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
 	"shoal/internal/storage/command"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -372,7 +373,7 @@ func TestReadersSoonEndTheCommitOfACoordinatorThatHasDied(t *testing.T) {
 
 // TestSeedsWithAMetaRangeThatKeepsFailing is TestSeeds with a meta range that is down most of the time. Every third cluster has not finalized its upgrade.
 func TestSeedsWithAMetaRangeThatKeepsFailing(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+max(*seeds/20, 1); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+max(tier.Seeds(*seeds)/20, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := newSimulation(seed, nil)

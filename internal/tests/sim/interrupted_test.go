@@ -11,13 +11,14 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
 	"shoal/internal/storage/command"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
 // TestSeedsOfInterruptedCommits aims all its faults at the last steps of commits across two ranges, which those of TestSeeds seldom meet.
 // Each run also abandons one until its records have expired and are swept, which takes longer than a run of TestSeeds.
 func TestSeedsOfInterruptedCommits(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+max(*seeds/5, min(*seeds, 200)); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+tier.Seeds(max(*seeds/5, min(*seeds, 200))); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			stageDoubtFrom(t, seed, func(d doubt) {

@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/replication/readreplica"
 	"shoal/internal/replication/replica"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
@@ -127,6 +128,7 @@ func TestReadReplicasOutliveAnyFeederWithoutASnapshot(t *testing.T) {
 }
 
 func TestATreeLastsThroughASplitAndAMoveAndIsRebuiltAfterAMerge(t *testing.T) {
+	tier.Long(t)
 	stageCrowd(t, func(c *crowd) {
 		before := c.snapshots()
 		longest := c.slowest(func() {
@@ -170,6 +172,7 @@ func withoutReadReplicas(s *setup) {
 }
 
 func TestASlowNetworkDoesNotMakeReadReplicasChurn(t *testing.T) {
+	tier.Long(t)
 	stageCrowd(t, func(c *crowd) {
 		counts := func() (snapshots, switches uint64) {
 			for _, s := range c.servers() {

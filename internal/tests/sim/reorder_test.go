@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -125,7 +126,7 @@ func TestARequestOutlastsItsReorderWindowsAndIsStillRefusedInTime(t *testing.T) 
 
 // TestSeedsWithAReorderWindow is TestSeeds with every write of readings held at its leader.
 func TestSeedsWithAReorderWindow(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+max(*seeds/10, 1); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+max(tier.Seeds(*seeds)/10, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := newSimulation(seed, nil)

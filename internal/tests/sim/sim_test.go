@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/tests/tier"
 )
 
 var (
@@ -32,10 +34,10 @@ func TestSeeds(t *testing.T) {
 	}
 	var mutex sync.Mutex
 	var total Report
-	failures := 0
+	count, failures := tier.Seeds(*seeds), 0
 	runs, searching := errgroup.WithContext(t.Context())
 	runs.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seeds && searching.Err() == nil; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count && searching.Err() == nil; seed++ {
 		runs.Go(func() error {
 			report, err := Run(seed, trace)
 			mutex.Lock()
@@ -55,10 +57,10 @@ func TestSeeds(t *testing.T) {
 	if runs.Wait() != nil {
 		t.Fatalf("stopped after %d failures", failures)
 	}
-	t.Logf("%d seeds: %+v", *seeds, total)
-	if *seeds >= 100 && min(total.Reads, total.Writes, total.Splits, total.Merges, total.Moves, total.Copies, total.FeederSwitches,
+	t.Logf("%d seeds: %+v", count, total)
+	if count >= 100 && min(total.Reads, total.Writes, total.Splits, total.Merges, total.Moves, total.Copies, total.FeederSwitches,
 		total.Faults, total.DiskLosses, total.CatchUps, total.RecentOnlyReads, total.HubReads, total.WrongGuesses, total.Verdicts,
-		total.Postponements) < int(*seeds)/4 {
+		total.Postponements) < int(count)/4 {
 		t.Errorf("some kind of event has become too rare to be tested: %+v", total)
 	}
 }
@@ -107,7 +109,7 @@ func playSeeds(t *testing.T, oneIn uint64, adjust func(*simulation), counted fun
 	t.Helper()
 	var mutex sync.Mutex
 	var total Report
-	name, count := t.Name(), max(*seeds/oneIn, 1)
+	name, count := t.Name(), max(tier.Seeds(*seeds)/oneIn, 1)
 	t.Cleanup(func() {
 		if t.Logf("%d seeds: %+v", count, total); count >= 25 && counted(total) < int(count) {
 			t.Error("the subject has become too rare to be tested")

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 )
@@ -27,6 +28,7 @@ func backUpHistory(t *testing.T) (dir, want string, bytes int64) {
 }
 
 func TestARestoreAdoptsSegmentsThroughAPowerCutAndTheNextBackupSharesThem(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	dir, want, bytes := backUpHistory(t)
 	c := nodetest.Start(t, 3, nodetest.SealSoon)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 )
@@ -60,6 +61,7 @@ func watched(t *testing.T, node string, watch func(sent []byte) (cut bool)) clie
 }
 
 func TestARestoreCarriesOnWhicheverReplyIsLost(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	source := nodetest.Start(t, 1)
 	original := source.Connect(0)

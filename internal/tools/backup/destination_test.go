@@ -11,9 +11,11 @@ import (
 
 	"shoal/internal/system/objects"
 	"shoal/internal/system/objects/s3test"
+	"shoal/internal/tests/tier"
 )
 
 func TestABackupStoresNoObjectThatAPruningMayYetDelete(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	ctx, server, sum := t.Context(), s3test.Start(t), strings.Repeat("a", 64)
 	options, name := Options{Env: server.Env}, partsDir+"/"+sum

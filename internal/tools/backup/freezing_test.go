@@ -13,6 +13,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql/rollup"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 )
 
@@ -44,7 +45,7 @@ func (f *forgottenSteps) WriteReadings(ctx context.Context, states []backend.Rea
 
 func TestFrozenBucketsEqualTheirReadingsThroughForgottenStepsRestoresAndPowerCuts(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(*schemas) {
+	for seed := range uint64(tier.Seeds(*schemas)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { checkFreezing(t, rand.New(rand.NewPCG(seed, 1))) })
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 )
 
@@ -245,7 +246,7 @@ func sortedAnswer(t *testing.T, connection *pgx.Conn, query string) string {
 }
 
 func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
-	for seed := range uint64(*schemas) {
+	for seed := range uint64(tier.Seeds(*schemas)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			source := nodetest.Start(t, 1, nodetest.SealSoon, func(config *node.Config) { config.Segments.SealAge = time.Millisecond })
 			m := &schemaMaker{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, cluster: source, connection: source.Connect(0),

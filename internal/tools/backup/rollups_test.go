@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
@@ -74,6 +75,7 @@ func TestRestoringATableNeverDropsARollupThatJoinsIt(t *testing.T) {
 }
 
 func TestNoBackupIsTakenOfARollupThatIsUnmendedAtItsSnapshot(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	// Each backup retries for a minute.
 	var cases sync.WaitGroup

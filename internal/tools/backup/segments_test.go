@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 )
@@ -18,6 +19,7 @@ const allReadings = `SELECT (SELECT count(*) || ' ' || sum((value * 1000)::int8)
 	(SELECT count(*) || ' ' || md5(string_agg(left(value, 9), '' ORDER BY ts)) FROM text_readings)`
 
 func TestABackupOutlastsCorrectionsADropAndANodesDeath(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	source := nodetest.Start(t, 3, nodetest.SealSoon, func(config *node.Config) { config.Segments.Lifetime = time.Second })
 	source.AwaitReplication()

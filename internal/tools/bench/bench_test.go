@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/bench"
 	"shoal/internal/tools/bench/client"
 	"shoal/internal/tools/bench/report"
@@ -65,6 +66,7 @@ func expectRight(t *testing.T, result *report.Report, err error) {
 }
 
 func TestBuiltInWorkloadsGetRightAnswers(t *testing.T) {
+	tier.Long(t)
 	cluster := startCluster(t)
 	for _, name := range workload.Names() {
 		t.Run(name, func(t *testing.T) {
@@ -79,6 +81,7 @@ func TestBuiltInWorkloadsGetRightAnswers(t *testing.T) {
 }
 
 func TestUntidyGatewaysSendTheirBacklogAndGetRightAnswers(t *testing.T) {
+	tier.Long(t)
 	config := smallRun(t, startCluster(t), "untidy")
 	writes, outage := &config.Workload.Writes, &config.Workload.Outage
 	writes.ScatteredShare, writes.CopyShare, writes.InsertShare, writes.SkewedShare, writes.ResendShare = 1, 0.3, 0.3, 0.8, 0.5
@@ -92,6 +95,7 @@ func TestUntidyGatewaysSendTheirBacklogAndGetRightAnswers(t *testing.T) {
 }
 
 func TestWindowsThatEndInThePastGetRightAnswers(t *testing.T) {
+	tier.Long(t)
 	config := smallRun(t, startCluster(t), "control-room")
 	config.Workload.Dashboards.RoundShare, config.Workload.Dashboards.RoundEvery = 0.5, 500*time.Millisecond
 	config.Workload.Dashboards.RoundSpread = 50 * time.Millisecond
@@ -132,6 +136,7 @@ func TestTwoClientsShareOneRun(t *testing.T) {
 }
 
 func TestAnAcknowledgedWriteThatIsLostVoidsTheRun(t *testing.T) {
+	tier.Long(t)
 	config := smallRun(t, startCluster(t), "veltra")
 	node, err := url.Parse(config.Target.Nodes[0].HTTPURL)
 	if err != nil {

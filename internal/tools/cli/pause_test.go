@@ -18,6 +18,7 @@ import (
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/sealed"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/cli/clitest"
 )
 
@@ -150,6 +151,7 @@ func valueOf(t *testing.T, cluster *nodetest.Cluster, query string) (value strin
 
 // A command that loses its node ends. It either has done all of its work exactly once, or says that it has not.
 func TestCommandsOutliveAPausedNode(t *testing.T) {
+	tier.Long(t)
 	const tables = "CREATE TABLE keyed (id serial PRIMARY KEY); CREATE TABLE keyless (n int)"
 	const readings = "SELECT concat_ws(' ', count(*), sum(value), (SELECT count(*) FROM rejected_readings)) FROM readings"
 	const everything = "SELECT concat_ws(' ', (" + readings + "), (SELECT count(*) FROM keyed), (SELECT count(*) FROM keyless))"

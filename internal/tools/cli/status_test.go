@@ -13,10 +13,12 @@ import (
 	"shoal/internal/control/meta"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/cli/clitest"
 )
 
 func TestStatusShowsAClockThatLacksKeepers(t *testing.T) {
+	tier.Long(t)
 	cluster, program := nodetest.Start(t, 3), clitest.Program(t)
 	cluster.AwaitReplication()
 	await := func(pattern string) {
@@ -44,6 +46,7 @@ func TestStatusShowsAClockThatLacksKeepers(t *testing.T) {
 }
 
 func TestStatusWarnsOfAZoneWithMostKeepers(t *testing.T) {
+	tier.Long(t)
 	zones := []string{"north", "north", "south"}
 	cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Zone, zones = zones[0], zones[1:] })
 	cluster.Eventually(func(ctx context.Context) error {

@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/sqlstate"
 )
@@ -107,6 +108,7 @@ func TestWorkOnANodeThatFallsSilentEnds(t *testing.T) {
 }
 
 func TestLongWorkOnANodeThatAnswersGoesOn(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	err := client.Target{nodetest.Start(t, 1).SQLURL(0)}.With(t.Context(), 0, func(connection *pgx.Conn) error {
 		_, err := connection.Exec(t.Context(), "SELECT pg_sleep(15)")

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/importer"
 )
 
@@ -56,6 +57,7 @@ func cut(random *rand.Rand, rows []string) (files [][]string) {
 }
 
 func TestRowsGiveTheSameResultOrARefusalHoweverTheyAreDealt(t *testing.T) {
+	tier.Long(t)
 	d, random := newDealer(t), rand.New(rand.NewPCG(1, 2))
 	for _, c := range []struct {
 		file    string
@@ -99,6 +101,7 @@ func TestRowsGiveTheSameResultOrARefusalHoweverTheyAreDealt(t *testing.T) {
 }
 
 func TestTheOrderOfTheFilesDoesNotSettleTheRepeatedHour(t *testing.T) {
+	tier.Long(t)
 	d, random := newDealer(t), rand.New(rand.NewPCG(3, 4))
 	var rows []string
 	for i, clock := range strings.Fields("01:20 01:40 02:00 02:20 02:40 02:00 02:20 02:40 03:00 03:20") {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/importer"
 )
 
@@ -122,6 +123,7 @@ func TestNoCellIsDroppedWithoutAWord(t *testing.T) {
 }
 
 func TestGuessesAreCheckedAgainstTheWholeFile(t *testing.T) {
+	tier.Long(t)
 	zeros, good := "time;v\n"+pastTheSample("%d;0\n"), "time,v,quality\n"+pastTheSample("%d,0,0\n")
 	timeout := "time,tag,value\n1700000000,a,I/O Timeout\n" + pastTheSample("%d,b,0\n") + "1710324000,a,1.5\n"
 	dated := func(date string) string { return "time;v\n" + strings.Repeat(date+";0\n", 1<<20/len(date)) }

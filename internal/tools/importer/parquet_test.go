@@ -11,6 +11,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"golang.org/x/text/encoding/charmap"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/importer"
 )
 
@@ -29,6 +30,7 @@ func forText(o *importer.Options) {
 }
 
 func TestAnyColumnsOfAnExportComeBackAsTheyWere(t *testing.T) {
+	tier.Long(t)
 	const columns = "(id int PRIMARY KEY, s text, u text, f float8, r real, n numeric, i int8, j json, d date, z timestamptz, w timestamp, b bool)"
 	texts := []string{"", " ", " Rücklauf ", "s", "u", "NA", "null", "007", "1,5", "a;b;c", "\"\r\n", `\.`}
 	values := map[string][]string{

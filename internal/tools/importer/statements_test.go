@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 )
 
@@ -84,6 +85,7 @@ func TestARowThatDoesNotFitItsColumnsCostsOnlyItself(t *testing.T) {
 }
 
 func TestLongTextsThatAreMarkedBadAreKept(t *testing.T) {
+	tier.Long(t)
 	// Together they are more than one message can hold.
 	const readings = 1100
 	var file strings.Builder

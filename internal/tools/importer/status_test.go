@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/importer"
 )
 
@@ -20,6 +21,7 @@ func withStatuses(header string, statuses ...string) string {
 }
 
 func TestABadStatusIsBadUnderAnyHeading(t *testing.T) {
+	tier.Long(t)
 	var cases []reading
 	for _, header := range []string{"Timestamp,Tag,Value,Status", "time,Tag,value,quality", "time,Tag,value,OPCQuality", "time,v,Status", "time,v,Quality", "time,v,StatusCode", "time,v,v.Quality", "time,v,v_status"} {
 		for _, pair := range [][2]string{{"Good", "Bad"}, {"Good", "Fault"}, {"192", "24"}, {"0", "2156658688"}, {"0x0", "0x80310000"}, {"0", "-2138308608"}, {"Uncertain", "STALE"}, {"192 (Good)", "0 (Bad)"}} {

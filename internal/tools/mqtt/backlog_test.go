@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/mqtt/mqtttest"
 )
 
@@ -58,6 +59,7 @@ func TestABacklogIsSavedWholeWhileMessagesKeepComing(t *testing.T) {
 
 // NATS drops the rest of a filter's queue when it is given up. Mosquitto keeps it, so the test looks at the order.
 func TestAFilterIsKeptUntilItsQueueBehindADeferredMessageIsSaved(t *testing.T) {
+	tier.Long(t)
 	r := newRigThatWaits(t, 5*time.Second, "line", "gone/{plant}/{line}/{device}")
 	r.broker = mqtttest.Start(t, "max_inflight_messages 1")
 	r.config.Broker.Host, r.config.ClientID = r.broker.Old(""), "one"

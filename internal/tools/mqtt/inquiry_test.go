@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/mqtt/mqtttest"
 )
 
 func TestABrokerThatAllowsOnlyAListOfFiltersIsNotTakenForNATS(t *testing.T) {
+	tier.Long(t)
 	for _, hangsUp := range []bool{false, true} {
 		if isTakenForNATS(t, mqtttest.Start(t).Guarded(hangsUp, "a/+"), "a/+") {
 			t.Errorf("it is, if it hangs up: %v", hangsUp)

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/mqtt/mqtttest"
 )
 
@@ -56,6 +57,7 @@ func TestAMarkerIsAcknowledgedOnceAndOnlyWhenItIsSaved(t *testing.T) {
 
 // NATS withholds the messages that the first run left in flight. The second has lost its note of that, so no wait of its own covers them.
 func TestNATSLosesNoWithheldMessageToAChangeOfFilters(t *testing.T) {
+	tier.Long(t)
 	r := newRig(t, "line", "old/{plant}/{line}/{device}")
 	nats := mqtttest.StartNATS(t, 8*time.Second)
 	r.config.Broker.Host, r.config.ClientID = nats.Address, "one"

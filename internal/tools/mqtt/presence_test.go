@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	"github.com/eclipse/paho.golang/paho"
+
+	"shoal/internal/tests/tier"
 )
 
 func TestTheHostResignsBeforeItsQueueIsFull(t *testing.T) {
@@ -63,6 +65,7 @@ func TestTheHostResignsBeforeItsQueueIsFull(t *testing.T) {
 }
 
 func TestALostConnectionMakesSensorsStaleAndIsRecorded(t *testing.T) {
+	tier.Long(t)
 	r := newRig(t, "sparkplug", "spBv1.0/#")
 	link := r.broker.Link(r.broker.Address)
 	r.config.Broker.Host = link.Address

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/paho"
+
+	"shoal/internal/tests/tier"
 )
 
 func newJSONIntake(config *Config) *intake {
@@ -143,6 +145,7 @@ func TestAnOlderRetainedMessageIsKeptIfTheSessionMayNotHaveHadIt(t *testing.T) {
 }
 
 func TestARetainedMessageThatTheSessionNeverHadIsKept(t *testing.T) {
+	tier.Long(t)
 	r := newRig(t, "json", "kept/{plant}/{line}/{device}", "back/{plant}/{line}/{device}")
 	r.config.Broker.Host, r.config.ClientID = r.broker.Old(""), "one"
 	other := func(second int) string { return strings.Replace(sample(second), `"a"`, `"b"`, 1) }

@@ -12,6 +12,7 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/mqtt/mqtttest"
 )
 
@@ -127,6 +128,7 @@ func TestABirthWaitsForTheHistoryThatFollowsIt(t *testing.T) {
 }
 
 func TestAFlappingEdgeNodeLosesNothing(t *testing.T) {
+	tier.Long(t)
 	r := newRig(t, "sparkplug", "spBv1.0/#")
 	good := text(metricProperties, text(propertyKey, "Quality")+text(propertyValue, number(propertyInt, 192)))
 	both := func(second int, more string) string {

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
+
+	"shoal/internal/tests/tier"
 )
 
 // The files were written by pyarrow, with made-up values.
@@ -108,6 +110,7 @@ func TestADamagedDictionaryOrAShortColumnIsRefused(t *testing.T) {
 }
 
 func TestADamagedHeaderOfAPageChangesNoValue(t *testing.T) {
+	tier.Long(t)
 	for version := 1; version <= 2; version++ {
 		for name, codec := range map[string]parquet.WriterOption{"plain": parquet.Compression(&parquet.Uncompressed), "snappy": parquet.Compression(&parquet.Snappy)} {
 			if ofDictionary, ofData := misreadings(t, parquet.DataPageVersion(version), codec); ofDictionary != nil || ofData != nil {

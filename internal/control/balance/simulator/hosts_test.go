@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shoal/internal/control/balance/policy"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
@@ -23,6 +24,7 @@ func onCrowdedHosts(seed uint64) Traffic {
 }
 
 func TestMachinesOfUnevenSpeedComeToRestUnderQuickLeaders(t *testing.T) {
+	tier.Long(t)
 	for seed := range uint64(3) {
 		s, traffic := New(Config{Seed: seed, Nodes: hostedNodes, Zones: 3, Keepers: 5, Fleet: fleet, Trace: tracer(t)}), onCrowdedHosts(seed)
 		s.CutLines()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/control/balance/policy"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
@@ -62,6 +63,7 @@ func TestMovesStopUnderASteadyLoadOnTwoCells(t *testing.T) {
 }
 
 func TestALoadedClusterIsAtRestSoonAfterItsFirstLoad(t *testing.T) {
+	tier.Long(t)
 	for _, zones := range []int{1, 3, 5} {
 		s := New(Config{Seed: 10, Nodes: 75, Zones: zones, Keepers: 5, Fleet: fleet, Trace: tracer(t)})
 		s.Run(policy.CoolAfter, background())
@@ -76,6 +78,7 @@ func TestALoadedClusterIsAtRestSoonAfterItsFirstLoad(t *testing.T) {
 }
 
 func TestALossMovesLittleMoreThanWhatWasLost(t *testing.T) {
+	tier.Long(t)
 	for name, loss := range map[string]struct{ zones, every, movesForEach int }{
 		"a node": {3, 200, 1}, "one of three zones": {3, 3, 2}, "one of five zones": {5, 5, 2},
 	} {

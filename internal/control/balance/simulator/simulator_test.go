@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/balance/policy"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
@@ -115,6 +116,7 @@ func TestAMildSpotOfNarrowQueriesIsCutUpAndMoved(t *testing.T) {
 }
 
 func TestRangesDoNotPileUp(t *testing.T) {
+	tier.Long(t)
 	for _, wide := range []float64{0, 0.7} {
 		s := warmedUp(Config{Seed: 2, Nodes: 12, Fleet: fleet}, background())
 		early := 0
@@ -255,6 +257,7 @@ func holders(s *Simulator) (count int) {
 }
 
 func TestPoolFollowsSizeAndLoad(t *testing.T) {
+	tier.Long(t)
 	s := New(Config{Seed: 8, Nodes: 600, Zones: 3, Fleet: fleet, Trace: tracer(t)})
 	s.Run(2*time.Minute, Traffic{})
 	bySize := holders(s)
