@@ -14,6 +14,7 @@ import (
 	"shoal/internal/network/transport"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
@@ -38,6 +39,7 @@ func operatorsNetwork(t *testing.T, c *nodetest.Cluster) *transport.Transport {
 }
 
 func TestARollbackGivesNoTwoNodesOrTablesOneID(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3)
 	var earlier int
@@ -87,6 +89,7 @@ func TestARecoveryEndsTheWaitForALostNode(t *testing.T) {
 }
 
 func TestAFalseVouchStopsTheHolderOfTheLostWritesUntilAHistoryIsChosen(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.Unfinalized, func(config *node.Config) { config.DeadAfter = 3 * time.Second })
 	rollBackAfter(c, func() []int {
@@ -125,6 +128,7 @@ func TestAFalseVouchStopsTheHolderOfTheLostWritesUntilAHistoryIsChosen(t *testin
 }
 
 func TestAfterAFalseVouchANodeStopsIfAnotherHasItsID(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3)
 	var lost int

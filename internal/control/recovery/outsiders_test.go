@@ -116,6 +116,7 @@ func TestARestoreOfEveryNodeShutsOutThoseThatJoinedLater(t *testing.T) {
 
 // To the lost nodes, the survivor is only down.
 func TestALostMajorityThatRebootsAndMeetsNoRecoveredNodeTakesNoWrites(t *testing.T) {
+	tier.Long(t)
 	c := start(t, 3)
 	// Nodes that were only isolated could still hear of the recovery in a handshake.
 	c.Crash(0, 1)

@@ -131,6 +131,7 @@ func TestAClockThatWasSealedWithNoSuccessorIsRestarted(t *testing.T) {
 }
 
 func TestARecoveredCatalogPassesEveryIDAndVersionThatWasLost(t *testing.T) {
+	tier.Long(t)
 	c := start(t, 3)
 	c.SetFaults(2, fault.Plan{Isolate: true})
 	c.run(0, "CREATE TABLE IF NOT EXISTS lost (id int PRIMARY KEY)")
