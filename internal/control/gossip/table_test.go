@@ -10,7 +10,6 @@ import (
 	"shoal/internal/control/meta"
 	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/wire"
 )
 
 // crowd runs tables in step. A nil table is a node that is down.
@@ -177,14 +176,20 @@ func TestEveryFieldOfALoadTravels(t *testing.T) {
 				field.SetBool(true)
 			case reflect.Struct:
 				fill(field)
+			case reflect.Array:
+				for n := range field.Len() {
+					field.Index(n).SetUint(uint64(n + 1))
+				}
 			default:
 				field.Set(reflect.ValueOf(i + 1).Convert(field.Type()))
 			}
 		}
 	}
 	fill(reflect.ValueOf(&sent).Elem())
-	in := wire.NewReader(appendLoad(nil, sent))
-	if got := readLoad(&in); got != sent {
+	sender, receiver := newTable(7), newTable(9)
+	sender.setLoad(7, sent, 0)
+	receiver.receive(0, 7, sender.message(0, 9))
+	if got := receiver.entry(7).load; got != sent {
 		t.Errorf("sent %+v, got %+v", sent, got)
 	}
 }

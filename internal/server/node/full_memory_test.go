@@ -50,7 +50,7 @@ func TestANodeWithNoRoomLeavesNewSensorsWithTheirSender(t *testing.T) {
 	go c.Node(0).Memory().Run(t.Context(), func() int64 { return limit })
 	await(func(try int) string { return fmt.Sprintf("readings,plant=p,line=l,device=d%d s=1", try) }, postReply{http.StatusServiceUnavailable, 0, 0, 1})
 
-	const mixed = known + " s=2@\n" + known + ",quality=Bad s=3@\n" +
+	const mixed = known + " s=2@\n" + known + ",quality=Bad t=\"b\"@\n" +
 		"readings,plant=p,line=l,device=bad,quality=Bad s=1@\nreadings,plant=p,line=l,device=future s=1 9000000000\n" +
 		"readings,plant=p,line=l,device=inexact s=9007199254740993i@\n"
 	await(func(int) string { return strings.ReplaceAll(mixed, "@", " 1000000001") }, postReply{http.StatusServiceUnavailable, 1, 1, 4})
