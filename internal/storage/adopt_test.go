@@ -51,7 +51,7 @@ func restorePages(t testing.TB, source *Store, pages []*export.Page) *Range {
 			t.Fatalf("an adoption gives %+v", result)
 		}
 	}
-	var batch export.Batch
+	batch := export.Batch{Format: segment.Summarized}
 	for _, page := range pages {
 		batch.Add(page)
 	}

@@ -31,8 +31,7 @@ func (f meteredFile) ReadAt(into []byte, offset int64) (int, error) {
 	return f.File.ReadAt(into, offset)
 }
 
-// This is a known issue, so the test is expected to fail. Segments have no summaries finer than an hour, so a line's first
-// read of part of one decodes its readings. Many such reads at once overload a cluster. This counts their work, as the refusals depend on the machine.
+// Many first reads at once must not overload a cluster. This counts their work, as the refusals would depend on the machine.
 func TestAColdReadOfHalfAnHourCostsAboutAsLittleAsOneOfTheWhole(t *testing.T) {
 	// bytesRead returns how much of the segments the first sum over some minutes of an hour reads.
 	bytesRead := func(fromMinute, toMinute int64) int64 {
@@ -59,7 +58,6 @@ func TestAColdReadOfHalfAnHourCostsAboutAsLittleAsOneOfTheWhole(t *testing.T) {
 		t.Fatal("no segment was read, so the history was not cold")
 	}
 	if half > 2*whole {
-		t.Skipf("expected to fail: half an hour took %d bytes, and the whole %d", half, whole)
+		t.Errorf("half an hour took %d bytes, and the whole %d", half, whole)
 	}
-	t.Errorf("half an hour now takes %d bytes, and the whole %d: make this a plain test, and measure shift-review from cold again", half, whole)
 }

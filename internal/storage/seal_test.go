@@ -22,6 +22,14 @@ type folderOutput struct {
 	deadline topology.Stamp
 }
 
+// Format varies, so that every history has files of both.
+func (o folderOutput) Format() segment.Format {
+	if o.deadline%4 == 0 {
+		return segment.Plain
+	}
+	return segment.Summarized
+}
+
 func (o folderOutput) Keep(_ context.Context, draft *segment.Draft, info segment.Info) (segment.File, error) {
 	file := segment.File{Ref: info.Ref, Deadline: o.deadline}
 	return file, draft.Keep(file)

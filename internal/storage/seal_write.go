@@ -30,6 +30,8 @@ const maxSegmentBytes, maxSegmentRuns, leastLineBytes = 512 << 20, 1 << 16, 32 <
 
 // Output takes the segments that a range writes.
 type Output interface {
+	// Format is the one to write.
+	Format() segment.Format
 	// NewDraft starts a file.
 	NewDraft() (*segment.Draft, error)
 	// Keep ends the draft of a segment that has been verified. It returns once the file is synced.
@@ -60,7 +62,7 @@ func (w *segmentsWriter) add(sensor string, device keys.Key, times []int64, valu
 		if w.draft, err = w.output.NewDraft(); err != nil {
 			return err
 		}
-		w.writer = segment.NewWriter(w.draft, segment.NewID())
+		w.writer = segment.NewWriter(w.draft, segment.NewID(), w.output.Format())
 	}
 	w.sensor, w.device = sensor, device
 	return cmp.Or(w.writer.Add(sensor, device, times, values), cpu.Yield(w.ctx))

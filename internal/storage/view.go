@@ -75,6 +75,7 @@ type scratch struct {
 	batch    batch
 	reader   series.Reader
 	segments segmentCursor
+	totals   lineTotals
 	wanted   []series.Slot
 	cells    []scan.Summary
 	// idleMemory is for the columns that the batch has loaded.

@@ -1,12 +1,14 @@
 package storage
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
 	"strings"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/block"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/lines"
@@ -121,11 +123,14 @@ func (l *wholeLine) Extent(table catalog.TableID, sensor int) scan.Window {
 
 func (l *wholeLine) Summarize(table catalog.TableID, sensor int, read scan.ClassRead, out []scan.Summary) (done bool, _ error) {
 	v, t := l.view, l.Table(table)
+	var corrected []int
 	for i := 0; i < len(l.Groups) && l.mayBeCorrected(table); i++ {
 		b := l.enter(i)
 		if own, found := slices.BinarySearch(b.Sensors(table), t.Sensors[sensor]); found {
-			if column, err := b.correctedColumn(table, own, read.Window); column != nil || err != nil {
+			if column, err := b.correctedColumn(table, own, read.Window); err != nil || column != nil && read.Present != nil {
 				return false, err
+			} else if column != nil {
+				corrected = append(corrected, i)
 			}
 		}
 	}
@@ -133,8 +138,31 @@ func (l *wholeLine) Summarize(table catalog.TableID, sensor int, read scan.Class
 	if err := v.checkUnexpired(table); err != nil {
 		return false, err
 	}
-	l.read = series.LineRead{ClassRead: read, Column: &t.Columns[sensor], Stamp: v.stamp, Caches: &v.store.caches, LineOpener: l}
-	return true, v.reader.SummarizeLine(&l.read, out)
+	l.read = series.LineRead{ClassRead: read, Column: &t.Columns[sensor], Stamp: v.stamp, Caches: &v.store.caches, LineOpener: l, LineHistory: l}
+	classes, _ := read.Classes.(*series.LineClasses)
+	if corrected != nil {
+		l.read.Classes = classes.Without(corrected)
+	}
+	err := v.reader.SummarizeLine(&l.read, out)
+	for i := 0; i < len(corrected) && err == nil; i++ {
+		err = cmp.Or(l.addBatch(corrected[i], classes, read, out), v.task.Yield())
+	}
+	return true, err
+}
+
+// addBatch adds one batch's readings, with their corrections.
+func (l *wholeLine) addBatch(position int, classes *series.LineClasses, read scan.ClassRead, out []scan.Summary) error {
+	b := l.enter(position)
+	own, cells := classes.Of(position, b.layout.Slots[:b.end]), make([]scan.Summary, len(out))
+	if len(own.Devices) == 0 {
+		return nil
+	}
+	sensor, _ := slices.BinarySearch(b.Sensors(l.table), l.sensor)
+	err := b.SummarizeClasses(l.table, sensor, own, read.Window, read.Buckets, read.Need, cells)
+	for i := range cells {
+		block.MergeInterleaved(&out[i], &cells[i], read.Need)
+	}
+	return err
 }
 
 // Open implements series.LineOpener.

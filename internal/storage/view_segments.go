@@ -106,10 +106,15 @@ func (c *segmentCursor) nextPiece() (segment.Piece, error) {
 	if c.summaries++; piece.Summary == nil {
 		c.summaries = 0
 	}
-	if err != nil && !isMalformed(err) {
-		err = sqlstate.Errorf(sqlstate.Unavailable, "some history of range %d cannot be read: %v", c.view.source.id, err)
+	return piece, c.view.historyError(err)
+}
+
+// historyError is for what a read of segments has returned, which may be nil.
+func (v *View) historyError(err error) error {
+	if err == nil || isMalformed(err) {
+		return err
 	}
-	return piece, err
+	return sqlstate.Errorf(sqlstate.Unavailable, "some history of range %d cannot be read: %v", v.source.id, err)
 }
 
 // Seek implements series.History.
@@ -162,14 +167,18 @@ func (c *segmentCursor) Rollups(slot series.Slot, window scan.Window, dst []scan
 }
 
 // Pieces implements series.History.
-func (c *segmentCursor) Pieces(slot series.Slot, window scan.Window, buckets scan.Buckets, summary func(*scan.Summary), readings func([]int64, []float64)) (isSealed bool, err error) {
-	if isSealed, err = c.start(slot, segment.Query{Window: window, Summaries: true, Origin: buckets.Start, Width: buckets.Width}); !isSealed || err != nil {
+func (c *segmentCursor) Pieces(slot series.Slot, window scan.Window, buckets scan.Buckets, need scan.Need, summary func(*scan.Summary), readings func([]int64, []float64)) (isSealed bool, err error) {
+	if isSealed, err = c.start(slot, summaryQuery(window, buckets, need)); !isSealed || err != nil {
 		return isSealed, err
 	}
+	return true, c.eachPiece(summary, readings)
+}
+
+func (c *segmentCursor) eachPiece(summary func(*scan.Summary), readings func([]int64, []float64)) error {
 	for {
 		switch piece, err := c.nextPiece(); {
 		case piece.Done():
-			return true, err
+			return err
 		case piece.Summary != nil:
 			summary(piece.Summary)
 		default:

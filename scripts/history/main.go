@@ -44,7 +44,7 @@ func device(line, number int) keys.Key {
 // writeDay draws random walks with two decimals.
 func writeDay(line int, start int64) export.File {
 	var memory bytes.Buffer
-	w, count := segment.NewWriter(&memory, segment.NewID()), day/period.Microseconds()
+	w, count := segment.NewWriter(&memory, segment.NewID(), segment.Summarized), day/period.Microseconds()
 	times, values := make([]int64, count), make([]float64, count)
 	for n := range *sensors * *devices {
 		for i, level := count-1, 100*lastValue; i >= 0; i, level = i-1, level+rand.IntN(201)-100 {

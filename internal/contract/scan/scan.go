@@ -29,6 +29,13 @@ type Executor interface {
 	Execute(ctx context.Context, fragment, args []byte, views []View, out []byte) (result []byte, resume keys.Key, err error)
 }
 
+// LineExecutor is an Executor that knows which fragments read each line's devices all together. An Executor need not be one.
+type LineExecutor interface {
+	// ReadsTotals reports whether a fragment asks only for what segments have of many devices together, by the minute. A part
+	// of a line would then take far longer than the whole.
+	ReadsTotals(fragment []byte) bool
+}
+
 // View is one span of one replica at one stamp.
 type View interface {
 	Span() keys.Span

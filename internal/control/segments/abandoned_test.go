@@ -30,7 +30,7 @@ func isFoundAbandoned(t *testing.T, parts map[keys.Span]keys.Span) bool {
 	if err != nil {
 		t.Fatal(err)
 	}
-	w := segment.NewWriter(draft, segment.NewID())
+	w := segment.NewWriter(draft, segment.NewID(), segment.Summarized)
 	added := errors.Join(w.Add("s", keys.Device("p", "l", "a"), []int64{1}, []float64{1}), w.Add("s", secondDevice, []int64{1}, []float64{2}))
 	info, err := w.Finish()
 	file := segment.File{Ref: info.Ref}

@@ -16,12 +16,14 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// merger writes the led ranges' segments again: to join them, to drop deleted readings, or to leave a shared file.
+// merger writes the led ranges' segments again: to join them, to drop deleted readings, to leave a shared file, or to give them summaries.
 type merger struct {
 	*env
 	placer *placer
 	// abandoned has the files that the node was last told of. Only mergeRanges uses a map that has been stored.
 	abandoned atomic.Pointer[map[segment.ID]bool]
+	// modernizer belongs to mergeRanges.
+	modernizer modernizer
 }
 
 // mergeRanges takes the steps that the led ranges' segments call for, until ctx ends.
@@ -56,6 +58,10 @@ func (mg *merger) merge(ctx context.Context, r led) (merged bool, _ error) {
 	for _, next := range steps {
 		err := mg.takeStep(ctx, task, r, next)
 		merged, failures = merged || err == nil, errors.Join(failures, err)
+	}
+	if !merged {
+		merged, err = mg.modernize(ctx, task, r, room)
+		failures = errors.Join(failures, err)
 	}
 	return merged, failures
 }

@@ -169,6 +169,11 @@ type output struct {
 	bytes int64
 }
 
+// Format is the newest that every node can read.
+func (en *env) Format() segment.Format {
+	return segment.FormatFor(en.config.Meta.Catalog().ClusterVersion)
+}
+
 func (o *output) NewDraft() (*segment.Draft, error) { return o.config.Folder.NewDraft() }
 
 // Keep makes the node's own copy. The others follow when the file is to be named.

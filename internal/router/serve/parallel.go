@@ -60,6 +60,8 @@ func (s *serving) appendLines(spans []held, whole held) []held {
 	defer view.Close()
 	rest, first := whole, true
 	var lastPlant, lastLine string
+	executor, knowsLines := s.server.config.Executor.(scan.LineExecutor)
+	byBatch := (s.query.Costly || s.query.Window >= longHistory) && (!knowsLines || !executor.ReadsTotals(s.query.Fragment))
 	// Whatever stops this walk will stop the scan too, and is reported there.
 	_ = view.Batches(func(batch scan.Batch) error {
 		plant, line := batch.Line()
@@ -68,7 +70,7 @@ func (s *serving) appendLines(spans []held, whole held) []held {
 		case first:
 		case plant != lastPlant || line != lastLine:
 			cut = keys.Prefix(plant, line).Start
-		case s.query.Costly || s.query.Window >= longHistory:
+		case byBatch:
 			cut = keys.Device(plant, line, batch.Devices()[0])
 		}
 		if rest.span.Start < cut && cut < rest.span.End {

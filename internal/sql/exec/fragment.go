@@ -43,6 +43,8 @@ type fragment struct {
 	idle treePool[fragmentTree]
 	// merger returns what newMerger does.
 	merger func() *fragment
+	// readsTotals is what the function of that name returns.
+	readsTotals bool
 }
 
 // fragmentTree is the operators that run a fragment.
@@ -134,7 +136,7 @@ func (e *Executor) lookup(encoded []byte) (*fragment, error) {
 	if err != nil {
 		return nil, err
 	}
-	f = &fragment{plan: decoded, merger: sync.OnceValue(func() *fragment { return newMerger(decoded) })}
+	f = &fragment{plan: decoded, readsTotals: readsTotals(decoded), merger: sync.OnceValue(func() *fragment { return newMerger(decoded) })}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if len(encoded) > maxFragmentBytes/4 || e.fragments[string(encoded)] != nil {

@@ -42,6 +42,29 @@ type lineReader struct {
 	shown    batchClasses
 }
 
+// ReadsTotals implements scan.LineExecutor.
+func (e *Executor) ReadsTotals(encoded []byte) bool {
+	f, err := e.lookup(encoded)
+	return err == nil && f.readsTotals
+}
+
+// readsTotals reports whether all of a fragment's devices are of one class, of which it needs no single readings.
+func readsTotals(f plan.Fragment) bool {
+	merges, others := false, false
+	needsMore := func(stat plan.Stat) bool {
+		return stat.Kind == plan.DevicesStat || stat.Filter.Values != nil || needFor(stat.Kind)&(scan.NeedEnds|scan.NeedLast) != 0
+	}
+	plan.Visitor{Node: func(n plan.Node) {
+		switch n := n.(type) {
+		case *plan.SummaryScan:
+			merges, others = true, others || !n.MergesDevices || n.Values != nil || slices.ContainsFunc(n.Stats, needsMore)
+		case *plan.Join, *plan.ReadingScan:
+			others = true
+		}
+	}}.WalkNode(f.Root)
+	return merges && !others
+}
+
 // readLine reports whether it has read the line that a batch starts. If not, the batches must be read one by
 // one, which also settles whether an error in some expression counts.
 func (e *eachBatch) readLine(batch scan.Batch) (done bool, err error) {

@@ -31,7 +31,7 @@ func check(t *testing.T, err error) {
 
 func TestReadsAreRightWhateverBecomesOfTheCache(t *testing.T) {
 	var whole file
-	random, w := rand.New(rand.NewPCG(1, 0)), segment.NewWriter(&whole, segment.NewID())
+	random, w := rand.New(rand.NewPCG(1, 0)), segment.NewWriter(&whole, segment.NewID(), segment.Summarized)
 	for at := range int64(400_000) {
 		check(t, w.Add("s", keys.Device("p", "l", "d"), []int64{at}, []float64{random.Float64()}))
 	}

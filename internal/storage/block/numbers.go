@@ -9,14 +9,16 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// A list of small numbers is stored in batches. Each has a byte with a width, and then that many low bits of
+// BatchNumbers is the length of the batches in which a list of small numbers is stored. Each has a byte with a width, and then that many low bits of
 // each number. If the byte has riceFlag, the numbers' higher bits follow in unary, which is a Rice code.
-// Unlike a block, a list is read only from its start.
-const batchNumbers, riceFlag = 128, 0x80
+// Unlike a block, a batch is read only from its start.
+const BatchNumbers = 128
+
+const riceFlag = 0x80
 
 // AppendNumbers appends numbers, in few bits if they are near zero. It leaves out their count, and overwrites them.
 func AppendNumbers(dst []byte, numbers []int64) []byte {
-	for batch := range slices.Chunk(numbers, batchNumbers) {
+	for batch := range slices.Chunk(numbers, BatchNumbers) {
 		var all, sum uint64
 		for i, number := range batch {
 			folded := uint64(number<<1 ^ number>>63)
@@ -53,7 +55,7 @@ func chooseWidth(batch []int64, whole uint8, sum uint64) (width uint8, rice bool
 }
 
 func appendRice(dst []byte, batch []int64, width uint8) []byte {
-	var low [batchNumbers]int64
+	var low [BatchNumbers]int64
 	for i, number := range batch {
 		low[i] = number & (1<<(width&63) - 1)
 	}
@@ -73,8 +75,8 @@ func ReadNumbers(in *wire.Reader, numbers []int64) { readAlongLine(in, numbers, 
 
 // readAlongLine is ReadNumbers, and adds base + i*step to number i.
 func readAlongLine(in *wire.Reader, numbers []int64, base, step int64) {
-	for ; len(numbers) > 0 && in.Err() == nil; base += batchNumbers * step {
-		batch := numbers[:min(len(numbers), batchNumbers)]
+	for ; len(numbers) > 0 && in.Err() == nil; base += BatchNumbers * step {
+		batch := numbers[:min(len(numbers), BatchNumbers)]
 		numbers = numbers[len(batch):]
 		head := in.Byte()
 		width := head &^ riceFlag
@@ -90,6 +92,29 @@ func readAlongLine(in *wire.Reader, numbers []int64, base, step int64) {
 	}
 }
 
+// skipBatch passes over a whole batch. It counts the ones that end the numbers in unary.
+func skipBatch(in *wire.Reader) {
+	head := in.Byte()
+	if in.Take(packedSize(BatchNumbers, head&^riceFlag)); head&riceFlag == 0 {
+		return
+	}
+	ahead := *in
+	unary, size, ones := ahead.Take(ahead.Len()), 0, 0
+	for ; size+loadBytes <= len(unary); size += loadBytes {
+		more := bits.OnesCount64(binary.LittleEndian.Uint64(unary[size:]))
+		if ones+more >= BatchNumbers {
+			break
+		}
+		ones += more
+	}
+	for ; size < len(unary) && ones < BatchNumbers; size++ {
+		ones += bits.OnesCount8(unary[size])
+	}
+	if in.Take(size); ones < BatchNumbers {
+		in.Fail()
+	}
+}
+
 func readLowBits(in *wire.Reader, batch []int64, width uint8) {
 	ahead, size := *in, packedSize(len(batch), width)
 	packed := ahead.Take(ahead.Len())
@@ -97,7 +122,7 @@ func readLowBits(in *wire.Reader, batch []int64, width uint8) {
 		return
 	}
 	if len(packed) < size+loadBytes {
-		var padded [(batchNumbers + 1) * loadBytes]byte
+		var padded [(BatchNumbers + 1) * loadBytes]byte
 		copy(padded[:], packed)
 		packed = padded[:]
 	}
@@ -107,7 +132,7 @@ func readLowBits(in *wire.Reader, batch []int64, width uint8) {
 }
 
 // highBits holds the lowest byte of each number that is stored in unary.
-type highBits [batchNumbers + loadBytes]uint8
+type highBits [BatchNumbers + loadBytes]uint8
 
 // unaryByte is what a byte of unary says: how many zeros come before each of its ones, and after the last.
 type unaryByte struct {
@@ -141,7 +166,7 @@ func (h *highBits) read(in *wire.Reader, batch []int64, width uint8) {
 			beyond := (zeros + u.before&0xff) &^ 0xff
 			batch[count], word = batch[count]|int64(beyond<<width), word-beyond
 		}
-		binary.LittleEndian.PutUint64(h[count%batchNumbers:], word)
+		binary.LittleEndian.PutUint64(h[count%BatchNumbers:], word)
 		if count, zeros = count+uint64(u.ones), uint64(u.after); count >= uint64(len(batch)) {
 			in.Take(i + 1)
 			return

@@ -63,14 +63,22 @@ func TestTrendsComeBack(t *testing.T) {
 		for i := range numbers {
 			numbers[i] += int64(wave * math.Sin(float64(i)/length))
 		}
-		encoded, got := AppendTrend(nil, slices.Clone(numbers)), make([]int64, len(numbers))
+		encoded, got := AppendTrend(nil, slices.Clone(numbers), random.IntN(2) == 0), make([]int64, len(numbers))
 		in := wire.NewReader(encoded)
 		if ReadTrend(&in, got); in.Err() != nil || in.Len() > 0 || !slices.Equal(got, numbers) {
 			t.Fatalf("%v came back as %v: %v", numbers, got, in.Err())
 		}
+		in = wire.NewReader(encoded)
+		trend, skipped := OpenTrend(&in), random.IntN(1+len(numbers)/BatchNumbers)
+		trend.Skip(&in, skipped)
+		got = make([]int64, len(numbers)-skipped*BatchNumbers)
+		if trend.Read(&in, got); in.End() != nil || !slices.Equal(got, numbers[skipped*BatchNumbers:]) {
+			t.Fatalf("after %d batches, %v came back as %v: %v", skipped, numbers, got, in.Err())
+		}
 		used[encoded[0]] = true
 	}
-	if len(used) != predictors {
+	// All but the line may have marks.
+	if len(used) != 2*predictors-1 {
 		t.Errorf("only the predictors %v were used", used)
 	}
 }

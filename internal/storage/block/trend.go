@@ -9,7 +9,7 @@ import (
 )
 
 // A trend is a list of numbers, stored as their distances from what a predictor expects. It is smaller than
-// a block's straight line, and is read only from its start. All arithmetic wraps.
+// a block's straight line, and is read in whole batches. All arithmetic wraps.
 const (
 	// predictLine expects base + i*step.
 	predictLine = iota
@@ -79,56 +79,133 @@ func choosePredictor(numbers []int64) (predictor int, base, step int64) {
 	return predictor, first, step
 }
 
-// AppendTrend appends some numbers that follow a trend. It leaves out their count, and overwrites them.
-func AppendTrend(dst []byte, numbers []int64) []byte {
-	predictor, base, step := choosePredictor(numbers)
-	switch expected := base; predictor {
-	case predictLine:
-		for i := range numbers {
-			numbers[i], expected = numbers[i]-expected, expected+step
-		}
-	case predictLast:
-		for i, number := range numbers {
-			numbers[i], expected = number-expected, number+step
-		}
-	default:
-		s, gain := newSmoother(step), uint(predictor-predictSmooth+1)
-		for i := range numbers {
-			numbers[i] -= base + s.expected()
-			s = s.after(numbers[i], gain)
-		}
-	}
-	return AppendNumbers(wire.AppendInt(wire.AppendInt(append(dst, byte(predictor)), base), step), numbers)
+// markedFlag is in the predictor's byte of a trend that can be read from any batch. Before each batch but the first, such a trend
+// has a mark: the predictor's state, from which it goes on.
+const markedFlag = 0x80
+
+// slopeBits is the precision of a slope in a mark. A level has none.
+const slopeBits = 4
+
+func smootherAt(level, slope int64) smoother {
+	return smoother{level<<fractionBits | 1<<(fractionBits-1), slope << (fractionBits - slopeBits)}
 }
 
-// Prefix returns how many of a list's count numbers must be read to have the first n.
-func Prefix(n, count int) int { return min((n+batchNumbers-1)/batchNumbers*batchNumbers, count) }
-
-// ReadTrend fills numbers with what AppendTrend wrote, or with a Prefix of it.
-func ReadTrend(in *wire.Reader, numbers []int64) {
-	predictor, base, step := in.Byte(), in.Int(), in.Int()
-	switch {
-	case predictor == predictLine:
-		readAlongLine(in, numbers, base, step)
-	case predictor == predictLast:
-		readAlongLine(in, numbers, step, 0)
-		last := base - step
-		for i, change := range numbers {
-			last += change
-			numbers[i] = last
+// AppendTrend appends some numbers that follow a trend. It leaves out their count, and overwrites them. Marks cost about 3 bytes for each batch.
+func AppendTrend(dst []byte, numbers []int64, marked bool) []byte {
+	predictor, base, step := choosePredictor(numbers)
+	head := byte(predictor)
+	if marked = marked && predictor != predictLine && len(numbers) > BatchNumbers; marked {
+		head |= markedFlag
+	}
+	dst = wire.AppendInt(wire.AppendInt(append(dst, head), base), step)
+	expected, s, gain, atMark := base, newSmoother(step), uint(predictor-predictSmooth+1), false
+	for batch := range slices.Chunk(numbers, BatchNumbers) {
+		switch predictor {
+		case predictLine:
+			for i := range batch {
+				batch[i], expected = batch[i]-expected, expected+step
+			}
+		case predictLast:
+			if atMark {
+				dst = wire.AppendInt(dst, expected-base)
+			}
+			for i, number := range batch {
+				batch[i], expected = number-expected, number+step
+			}
+		default:
+			if atMark {
+				level, slope := s.expected(), s.slope>>(fractionBits-slopeBits)
+				dst, s = wire.AppendInt(wire.AppendInt(dst, level), slope), smootherAt(level, slope)
+			}
+			for i := range batch {
+				batch[i] -= base + s.expected()
+				s = s.after(batch[i], gain)
+			}
 		}
-	case predictor < predictors:
-		ReadNumbers(in, numbers)
-		unsmooth(numbers, base, newSmoother(step), uint(predictor-predictSmooth+1))
-	default:
+		dst, atMark = AppendNumbers(dst, batch), marked
+	}
+	return dst
+}
+
+// Trend reads what AppendTrend wrote, a batch at a time. Its errors are those of its input.
+type Trend struct {
+	predictor      byte
+	marked, atMark bool
+	base, step     int64
+	// expected is the next number of predictLine or predictLast.
+	expected int64
+	smoother smoother
+}
+
+// OpenTrend reads the start of a trend.
+func OpenTrend(in *wire.Reader) Trend {
+	head, base, step := in.Byte(), in.Int(), in.Int()
+	if head&^markedFlag >= predictors {
 		in.Fail()
 	}
+	return Trend{predictor: head &^ markedFlag, marked: head&markedFlag != 0, base: base, step: step, expected: base, smoother: newSmoother(step)}
+}
+
+func (t *Trend) readMark(in *wire.Reader) {
+	switch {
+	case !t.atMark:
+		t.atMark = t.marked
+	case t.predictor == predictLast:
+		t.expected = t.base + in.Int()
+	default:
+		t.smoother = smootherAt(in.Int(), in.Int())
+	}
+}
+
+// Skip passes over some whole batches.
+func (t *Trend) Skip(in *wire.Reader, batches int) {
+	for range batches {
+		if t.marked || t.predictor == predictLine {
+			t.readMark(in)
+			skipBatch(in)
+			t.expected += BatchNumbers * t.step
+		} else {
+			var unwanted [BatchNumbers]int64
+			t.Read(in, unwanted[:])
+		}
+	}
+}
+
+// Read fills numbers, which must be whole batches or else all that are left.
+func (t *Trend) Read(in *wire.Reader, numbers []int64) {
+	for len(numbers) > 0 {
+		batch := numbers[:min(len(numbers), BatchNumbers)]
+		numbers = numbers[len(batch):]
+		switch t.readMark(in); t.predictor {
+		case predictLine:
+			readAlongLine(in, batch, t.expected, t.step)
+			t.expected += BatchNumbers * t.step
+		case predictLast:
+			readAlongLine(in, batch, t.step, 0)
+			last := t.expected - t.step
+			for i, change := range batch {
+				last += change
+				batch[i] = last
+			}
+			t.expected = last + t.step
+		default:
+			ReadNumbers(in, batch)
+			t.smoother = unsmooth(batch, t.base, t.smoother, uint(t.predictor-predictSmooth+1))
+		}
+	}
+}
+
+// ReadTrend fills numbers with all that AppendTrend wrote.
+func ReadTrend(in *wire.Reader, numbers []int64) {
+	t := OpenTrend(in)
+	t.Read(in, numbers)
 }
 
 // unsmooth turns misses into numbers. A smoother is linear, and multiplying is quicker than shifting by a variable.
-func unsmooth(misses []int64, base int64, s smoother, gain uint) {
+func unsmooth(misses []int64, base int64, s smoother, gain uint) smoother {
 	each := smoother{}.after(1, gain)
 	for i, miss := range misses {
 		misses[i], s = base+s.expected()+miss, smoother{s.level + s.slope + miss*each.level, s.slope + miss*each.slope}
 	}
+	return s
 }

@@ -18,6 +18,8 @@ import (
 // Batch turns some pages in a row into what a command.Adoption needs: segments that have exactly their readings, all in layer 0.
 // Most of the pages' own are such, and it writes the others again. The zero Batch is empty.
 type Batch struct {
+	// Format is the newest that the cluster can read. Files of a later one are written again.
+	Format  segment.Format
 	pages   []*Page
 	sensors map[sensorID]placedSensor
 }
@@ -117,12 +119,13 @@ func (b *Batch) pass(l *listed, final bool, source segment.Source, files segment
 	exact, err := files.EverySensor(l.Part, func(name string, device keys.Key, times scan.Window) bool {
 		return !slices.ContainsFunc(b.unwanted(l, name, device), func(w scan.Window) bool { return w.From <= times.To && times.From <= w.To })
 	})
-	if err != nil {
+	format, formatErr := files.FormatOf(l.Ref)
+	if err = cmp.Or(err, formatErr); err != nil {
 		return err
-	} else if exact {
+	} else if exact && format <= b.Format {
 		return adopt(File{l.Part, source, final})
 	}
-	w := fileWriter{adopt: adopt, final: final}
+	w := fileWriter{format: b.Format, adopt: adopt, final: final}
 	wanted := segment.Scan{Files: files, Parts: []segment.Part{l.Part}, Span: l.Span, Window: l.Window}
 	wanted.Deleted = func(name string, device keys.Key) (func(int) []scan.Window, error) {
 		unwanted := b.unwanted(l, name, device)
@@ -136,7 +139,7 @@ func (b *Batch) pass(l *listed, final bool, source segment.Source, files segment
 
 // writeRest is the Step for the further layers, and for the readings that were not yet sealed.
 func (b *Batch) writeRest(_ segment.Source, files segment.Files, adopt func(File) error) error {
-	w := fileWriter{adopt: adopt}
+	w := fileWriter{format: b.Format, adopt: adopt}
 	for _, p := range b.pages {
 		rest := Page{From: p.From, Layered: p.Layered, Sensors: slices.Clone(p.Sensors)}
 		if _, err := rest.each(files, func(s *Sensor, times []int64, values []float64) error { return w.add(s.Name, s.Device, times, values) }); err != nil {
@@ -148,6 +151,7 @@ func (b *Batch) writeRest(_ segment.Source, files segment.Files, adopt func(File
 
 // fileWriter writes segments in memory.
 type fileWriter struct {
+	format segment.Format
 	adopt  func(File) error
 	final  bool
 	memory bytes.Buffer
@@ -162,7 +166,7 @@ func (w *fileWriter) add(name string, device keys.Key, times []int64, values []f
 	}
 	if w.last = (sensorID{device, name}); w.writer == nil {
 		w.memory.Reset()
-		w.writer = segment.NewWriter(&w.memory, segment.NewID())
+		w.writer = segment.NewWriter(&w.memory, segment.NewID(), w.format)
 	}
 	return cmp.Or(err, w.writer.Add(name, device, times, values))
 }

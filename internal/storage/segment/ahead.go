@@ -90,11 +90,20 @@ func (l *lookahead) plan(wanted frameSpan) []frameSpan {
 	pages := &l.r.pages
 	most := max(pages.lastNeeded, growth*(pages.needed-1))
 	spans, bytes := []frameSpan{wanted}, int64(0)
-	add := func(x item) bool {
-		p := &l.r.parts[x.part]
-		if at, _ := pages.toRead(p, x.row); at.size > 0 && !l.r.files.holds(p.ID) {
+	addPlace := func(p *openPart, wanted place) {
+		if at, _ := pages.toRead(p, wanted); at.size > 0 && !l.r.files.holds(p.ID) {
 			from, to := p.framesOf(at)
 			spans, bytes = append(spans, frameSpan{Ref: p.Ref, from: from, to: to}), bytes+to-from
+		}
+	}
+	add := func(x item) bool {
+		p := &l.r.parts[x.part]
+		byCells := l.r.suitsCells(&x)
+		if byCells {
+			addPlace(p, x.row.cells(p.pages))
+		}
+		if !byCells || !covers(l.r.query.Window, x.Window) {
+			addPlace(p, x.row.chunk())
 		}
 		most--
 		return most > 1 && len(spans) < mostAheadChunks && bytes < mostAheadBytes
@@ -116,7 +125,7 @@ func (l *lookahead) eachChunk(x item, visit func(item) bool) bool {
 	switch {
 	case r.summarizes(&x) && (r.query.Summaries || r.query.Settles != nil && (x.row.Max < l.low || x.row.Min > l.high)):
 		return true
-	case x.level == chunkLevel:
+	case x.level <= chunkLevel:
 		return visit(x)
 	case !p.isLoaded(&r.query, x.level == partLevel):
 		return false

@@ -41,7 +41,7 @@ func newLine(b *testing.B, overrides ...string) *line {
 func (l *line) seal(b *testing.B, sensors int, from, end int64) (_ Info, took time.Duration) {
 	draft, err := l.folder.NewDraft()
 	check(b, err)
-	w := NewWriter(draft, NewID())
+	w := NewWriter(draft, NewID(), Summarized)
 	var own readings
 	for sensor, name := range l.fleet.SensorNames[:sensors] {
 		for device, key := range l.devices {

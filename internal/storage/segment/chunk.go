@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	hour = int64(time.Hour / time.Microsecond)
-	day  = 24 * hour
+	second = int64(time.Second / time.Microsecond)
+	minute = 60 * second
+	hour   = 60 * minute
+	day    = 24 * hour
 	// A chunk ends on the hour once it has hourCount readings, at midnight once it has dayCount, and otherwise at
 	// maxCount. Readers rely only on the last.
 	hourCount, dayCount, maxCount = 128, 16, block.MaxCount
@@ -48,6 +50,8 @@ type chunkCoder struct {
 	encoder  block.Encoder
 	integers []int64
 	encoded  []byte
+	values   []float64
+	cells    []scan.Summary
 }
 
 func resize[T any](list []T, n int) []T { return slices.Grow(list[:0], n)[:n] }
@@ -66,20 +70,20 @@ func summarize(times []int64, values []float64, integers []int64, scale uint8) (
 }
 
 // append appends a chunk. Its summary has the count and the first time, which the chunk leaves out.
-func (c *chunkCoder) append(dst []byte, times []int64, values []float64) ([]byte, scan.Summary) {
+func (c *chunkCoder) append(dst []byte, times []int64, values []float64, marked bool) (_ []byte, _ scan.Summary, scale uint8) {
 	c.integers = resize(c.integers, len(times))
 	for i, time := range times {
 		c.integers[i] = time - times[0]
 	}
 	unit := block.ToTicks(c.integers)
-	c.encoded = block.AppendTrend(c.encoded[:0], c.integers)
+	c.encoded = block.AppendTrend(c.encoded[:0], c.integers, marked)
 	dst = wire.AppendBytes(wire.AppendUint(dst, uint64(unit)), c.encoded)
 	integers, scale := c.encoder.Integers(values)
 	s := summarize(times, values, integers, scale)
-	return block.AppendTrend(append(dst, scale), integers), s
+	return block.AppendTrend(append(dst, scale), integers, marked), s, scale
 }
 
-// read appends a chunk's readings in a window. It decodes little that follows them.
+// read appends a chunk's readings in a window. It decodes only the batches that they lie in, if the chunk has marks.
 func (c *chunkCoder) read(dst *readings, chunk []byte, of *scan.Summary, window scan.Window) error {
 	if of.Count < 1 || of.Count > maxCount {
 		return wire.ErrMalformed
@@ -95,16 +99,16 @@ func (c *chunkCoder) read(dst *readings, chunk []byte, of *scan.Summary, window 
 		first = (uint64(window.From-of.FirstTime)-1)/unit + 1
 	}
 	end := uint64(min(window.To, of.LastTime)-of.FirstTime)/unit + 1
-	guess := int(float64(count) * float64(end) / float64(uint64(of.LastTime-of.FirstTime)/unit+1))
-	for n := block.Prefix(min(max(guess, 0), count)+2, count); ; n = count {
-		times := wire.NewReader(encodedTimes)
-		c.integers = resize(c.integers, n)
-		if block.ReadTrend(&times, c.integers); times.Err() != nil {
-			return times.Err()
-		}
-		if n == count || uint64(c.integers[n-1]) >= end {
-			break
-		}
+	const margin = 2
+	guess := int(float64(count)*float64(first)/float64(uint64(of.LastTime-of.FirstTime)/unit+1)) - margin
+	skipped := min(max(guess, 0), count-1) / block.BatchNumbers
+	err := c.readTicks(encodedTimes, count, skipped, end)
+	if err == nil && skipped > 0 && uint64(c.integers[0]) > first {
+		skipped = 0
+		err = c.readTicks(encodedTimes, count, skipped, end)
+	}
+	if err != nil {
+		return err
 	}
 	ticks := c.integers
 	j := sort.Search(len(ticks), func(k int) bool { return uint64(ticks[k]) >= end })
@@ -115,8 +119,28 @@ func (c *chunkCoder) read(dst *readings, chunk []byte, of *scan.Summary, window 
 	for k, tick := range ticks[i:j] {
 		times[k] = of.FirstTime + tick*int64(unit)
 	}
-	c.integers = resize(c.integers, block.Prefix(j, count))
-	block.ReadTrend(&in, c.integers)
-	block.Values(dst.values[start:], c.integers[i:j], scale)
+	if i == j {
+		return in.Err()
+	}
+	early, trend := i/block.BatchNumbers, block.OpenTrend(&in)
+	trend.Skip(&in, skipped+early)
+	trend.Read(&in, ticks[early*block.BatchNumbers:min((j+block.BatchNumbers-1)/block.BatchNumbers*block.BatchNumbers, len(ticks))])
+	block.Values(dst.values[start:], ticks[i:j], scale)
+	return in.Err()
+}
+
+// readTicks sets the coder's integers to a chunk's times. It skips some batches, and stops with the one that reaches the tick before end.
+func (c *chunkCoder) readTicks(encoded []byte, count, skipped int, end uint64) error {
+	in, left := wire.NewReader(encoded), count-skipped*block.BatchNumbers
+	trend := block.OpenTrend(&in)
+	trend.Skip(&in, skipped)
+	c.integers = resize(c.integers, left)
+	n := 0
+	for n == 0 || n < left && uint64(c.integers[n-1]) < end-1 {
+		batch := c.integers[n:min(n+block.BatchNumbers, left)]
+		trend.Read(&in, batch)
+		n += len(batch)
+	}
+	c.integers = c.integers[:n]
 	return in.Err()
 }

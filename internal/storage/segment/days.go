@@ -60,7 +60,7 @@ func (q *Query) itemOf(r *row, part int32, at level) item {
 	if r.size > 0 && q.calendar != utcDays {
 		at = chunkLevel
 	}
-	return item{scan.Window{From: r.FirstTime, To: r.LastTime}, r, part, at}
+	return item{r.window(), r, part, at}
 }
 
 // heldDays has a run's tables for the last two calendars, as on either side of a change of clocks.

@@ -10,11 +10,29 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/version"
 	"shoal/internal/values/wire"
 )
 
-// formatVersion is a segment's last byte. The index's length comes before it.
-const formatVersion, footerBytes = 1, 4 + 1
+// Format is a segment's last byte. Every release reads all the earlier ones.
+type Format uint8
+
+// Plain is the format of releases up to 0.5.0. Summarized adds cells, totals and marks.
+const (
+	Plain Format = 1 + iota
+	Summarized
+)
+
+// FormatFor returns the newest that all the nodes of a cluster can read.
+func FormatFor(cluster version.Cluster) Format {
+	if cluster < version.V7 {
+		return Plain
+	}
+	return Summarized
+}
+
+// The footer is the index's length and the Format.
+const footerBytes = 4 + 1
 
 // run is one sensor name of some neighbouring devices.
 type run struct {
@@ -24,6 +42,8 @@ type run struct {
 	start        int64
 	chunks, days extent
 	window       scan.Window
+	// roster is empty if it has no totals.
+	roster extent
 }
 
 func compareRuns(a, b run) int {
@@ -31,10 +51,13 @@ func compareRuns(a, b run) int {
 }
 
 // index is a segment's runs, by sensor name and device. It is immutable.
-type index struct{ runs []run }
+type index struct {
+	runs   []run
+	format Format
+}
 
 func (x *index) bytes() (total int64) {
-	const runBytes = 104
+	const runBytes = 120
 	for _, r := range x.runs {
 		total += runBytes + int64(len(r.sensor)+len(r.first)+len(r.last))
 	}
@@ -49,7 +72,7 @@ func (x *index) from(sensor string, device keys.Key) []run {
 	return runs[:sort.Search(len(runs), func(i int) bool { return runs[i].sensor != sensor })]
 }
 
-func appendIndex(dst []byte, runs []run) []byte {
+func appendIndex(dst []byte, runs []run, format Format) []byte {
 	start := len(dst)
 	dst = wire.AppendUint(dst, len(runs))
 	var last run
@@ -61,9 +84,12 @@ func appendIndex(dst []byte, runs []run) []byte {
 		} {
 			dst = wire.AppendInt(dst, number)
 		}
+		if format >= Summarized {
+			dst = wire.AppendInt(wire.AppendInt(dst, r.roster.offset-last.roster.end()), r.roster.size)
+		}
 		last = r
 	}
-	return append(binary.LittleEndian.AppendUint32(dst, uint32(len(dst)-start)), formatVersion)
+	return append(binary.LittleEndian.AppendUint32(dst, uint32(len(dst)-start)), byte(format))
 }
 
 // errMalformed is for bytes that have passed their checksums, so every copy has them.
@@ -80,8 +106,9 @@ func readIndex(source Source, ref Ref) (*index, error) {
 	if len(tail) < footerBytes {
 		return nil, errMalformed(ref)
 	}
-	if version := tail[len(tail)-1]; version != formatVersion {
-		return nil, fmt.Errorf("segment %s has format %d, and this program knows only %d", ref.ID, version, formatVersion)
+	format := Format(tail[len(tail)-1])
+	if format < Plain || format > Summarized {
+		return nil, fmt.Errorf("segment %s has format %d, and this program knows only those up to %d", ref.ID, format, Summarized)
 	}
 	size := int64(binary.LittleEndian.Uint32(tail[len(tail)-footerBytes:])) + footerBytes
 	if size > int64(len(tail)) {
@@ -98,12 +125,24 @@ func readIndex(source Source, ref Ref) (*index, error) {
 		r.last, r.start = readAfter(&in, r.first), last.start+in.Int()
 		r.chunks, r.days = extent{last.chunks.end() + in.Int(), in.Int()}, extent{last.days.end() + in.Int(), in.Int()}
 		r.window = scan.Window{From: last.window.From + in.Int(), To: last.window.To + in.Int()}
+		if format >= Summarized {
+			r.roster = extent{last.roster.end() + in.Int(), in.Int()}
+		}
 		last = *r
 	}
 	if in.Err() != nil || in.Len() > 0 || !slices.IsSortedFunc(runs, compareRuns) {
 		return nil, errMalformed(ref)
 	}
-	return &index{runs}, nil
+	return &index{runs, format}, nil
+}
+
+// FormatOf returns a segment's.
+func (f Files) FormatOf(ref Ref) (Format, error) {
+	x, err := f.index(ref)
+	if err != nil {
+		return 0, err
+	}
+	return x.format, nil
 }
 
 // Describe returns all of a segment, from its index.

@@ -136,7 +136,7 @@ func (r *Reader) loadAhead(pending []item, coarse bool) {
 	var started []int32
 	for i := len(pending) - 1; i >= 0 && len(started) < count; i-- {
 		x := pending[i]
-		if p := &r.parts[x.part]; x.level != chunkLevel && !slices.Contains(started, x.part) && !p.isLoaded(&r.query, coarse) && (coarse || r.mayNeedChunks(x)) {
+		if p := &r.parts[x.part]; x.level > chunkLevel && !slices.Contains(started, x.part) && !p.isLoaded(&r.query, coarse) && (coarse || r.mayNeedChunks(x)) {
 			loading.Go(func() { _, _, _ = p.rows(files, r.sensor, &r.query, coarse) })
 			started = append(started, x.part)
 		}

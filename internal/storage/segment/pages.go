@@ -45,9 +45,9 @@ func (s *pages) turn(sensor string) {
 	}
 }
 
-// toRead returns what must be read for a chunk of a part's current run, which may be nothing, and whether that is a page.
-func (s *pages) toRead(p *openPart, r *row) (_ extent, isPage bool) {
-	held, wanted := s.held[pageKey{p, s.sensor, r.page}], extent{p.run.start + r.offset, int64(r.size)}
+// toRead returns what must be read for a place in a part's current run, which may be nothing, and whether that is a page.
+func (s *pages) toRead(p *openPart, r place) (_ extent, isPage bool) {
+	held, wanted := s.held[pageKey{p, s.sensor, r.page}], extent{p.run.start + r.offset, r.size}
 	if held.offset <= wanted.offset && wanted.end() <= held.offset+int64(len(held.data)) {
 		return extent{}, false
 	}
@@ -62,9 +62,9 @@ func (s *pages) toRead(p *openPart, r *row) (_ extent, isPage bool) {
 	return extent{wanted.offset, size}, true
 }
 
-// chunk returns the bytes of one of a part's current run. They are valid until the next call.
-func (s *pages) chunk(source Source, p *openPart, r *row) (data []byte, err error) {
-	key, wanted := pageKey{p, s.sensor, r.page}, extent{p.run.start + r.offset, int64(r.size)}
+// bytesAt returns those of a place in a part's current run. They are valid until the next call.
+func (s *pages) bytesAt(source Source, p *openPart, r place) (data []byte, err error) {
+	key, wanted := pageKey{p, s.sensor, r.page}, extent{p.run.start + r.offset, r.size}
 	held := s.held[key]
 	s.needed++
 	if end := held.offset + int64(len(held.data)); held.offset <= wanted.offset && wanted.end() <= end {

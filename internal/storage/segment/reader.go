@@ -24,6 +24,8 @@ type Query struct {
 	// Summaries lets a summary stand for readings that lie in one bucket. Buckets start at Origin + n*Width. If Width is 0, there is one.
 	Summaries     bool
 	Origin, Width int64
+	// Only, unless it is 0, is all that summaries must have. Unless that includes the ends, their times may only bound their readings'.
+	Only scan.Need
 	// Settles is that of a scan.Pass.
 	Settles func(*scan.Summary) bool
 	// Deleted, if set, returns the times to leave out of the part at a position, as windows in order that do not overlap.
@@ -34,6 +36,11 @@ type Query struct {
 
 func (q *Query) inOneBucket(w scan.Window) bool {
 	return q.Width == 0 || uint64(w.To-w.From) < uint64(q.Width-((w.From%q.Width-q.Origin%q.Width)%q.Width+q.Width)%q.Width)
+}
+
+// takesCells reports whether cells of some width have what the query needs, and each lie in one of its buckets.
+func (q *Query) takesCells(width int64) bool {
+	return q.Summaries && q.Only != 0 && q.Only&^cellFields == 0 && (q.Width == 0 || q.Width%width == 0 && q.Origin%width == 0)
 }
 
 // Piece is some readings, oldest first, or else their Summary. It is empty after the last.
@@ -65,9 +72,11 @@ type Reader struct {
 	ahead  int
 	coder  chunkCoder
 	merged readings
+	// cells has the summaries of the chunk that was opened last.
+	cells []row
 }
 
-// item is a part, or one of its days or chunks.
+// item is a part, or one of its days or chunks, or a slice of a chunk: some of its cells, or the readings beside those.
 type item struct {
 	scan.Window
 	row   *row
@@ -78,7 +87,8 @@ type item struct {
 type level uint8
 
 const (
-	chunkLevel level = iota
+	sliceLevel level = iota
+	chunkLevel
 	dayLevel
 	partLevel
 )
@@ -122,6 +132,12 @@ func (r *Reader) Release() {
 }
 
 func overlap(a, b scan.Window) bool { return a.From <= b.To && b.From <= a.To }
+
+func covers(outer, inner scan.Window) bool { return outer.From <= inner.From && inner.To <= outer.To }
+
+func intersect(a, b scan.Window) scan.Window {
+	return scan.Window{From: max(a.From, b.From), To: min(a.To, b.To)}
+}
 
 // Seek starts a query. It reads nothing.
 func (r *Reader) Seek(q Query) {
@@ -179,7 +195,12 @@ func (r *Reader) Next() (Piece, error) {
 			return Piece{Summary: &x.row.Summary}, nil
 		case q.Settles != nil && len(next) == 1 && r.summarizes(x) && r.remote.settles(q, &x.row.Summary):
 			r.pending = r.pending[:first]
-		case top == chunkLevel:
+		case len(next) == 1 && r.suitsCells(x):
+			r.pending = r.pending[:first]
+			if err := r.openChunk(*x); err != nil {
+				return Piece{}, err
+			}
+		case top <= chunkLevel:
 			r.pending = r.pending[:first]
 			if piece, err := r.decode(next); err != nil || !piece.Done() {
 				return piece, err
@@ -195,7 +216,10 @@ func (r *Reader) Next() (Piece, error) {
 
 func (r *Reader) summarizes(x *item) bool {
 	q := &r.query
-	return x.row != nil && q.Window.From <= x.From && x.To <= q.Window.To && q.inOneBucket(x.Window) && len(r.deletedIn(x)) == 0
+	if x.level == sliceLevel {
+		return x.row.size == 0
+	}
+	return x.row != nil && covers(q.Window, x.Window) && q.inOneBucket(x.Window) && len(r.deletedIn(x)) == 0
 }
 
 func (r *Reader) deletedIn(x *item) []scan.Window {
@@ -271,11 +295,11 @@ func (r *Reader) decode(chunks []item) (Piece, error) {
 		x, start := &chunks[i], len(all.times)
 		p := &r.parts[x.part]
 		r.remote.r, r.remote.current = r, chunks[i+1:]
-		chunk, err := r.pages.chunk(&r.remote, p, x.row)
+		chunk, err := r.pages.bytesAt(&r.remote, p, x.row.chunk())
 		if err != nil {
 			return Piece{}, err
 		}
-		if r.coder.read(all, chunk, &x.row.Summary, r.query.Window) != nil {
+		if r.coder.read(all, chunk, &x.row.Summary, intersect(x.Window, r.query.Window)) != nil {
 			return Piece{}, errMalformed(p.Ref)
 		}
 		for _, deleted := range r.deletedIn(x) {

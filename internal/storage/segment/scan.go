@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
@@ -92,57 +91,3 @@ func (s Scan) eachSensor(reader *Reader, visit func(sensor string, device keys.K
 
 // Part returns all of the segment.
 func (i Info) Part() Part { return Part{i.Ref, i.Span, i.Window} }
-
-// Verify reads a whole segment, and fails unless it has the readings that were added, and summaries that are theirs.
-// pace is called between sensors, and stops it with an error.
-func Verify(source Source, info Info, pace func() error) error {
-	cache := new(Cache)
-	cache.SetLimit(maxRunBytes)
-	var reader Reader
-	var digest Digest
-	var coder chunkCoder
-	var chunks []placedRow
-	err := Scan{Files: Files{Source: source, Cache: cache}, Parts: []Part{info.Part()}, Span: info.Span, Window: everyTime}.eachSensor(&reader, func(sensor string, device keys.Key) error {
-		chunks = chunks[:0]
-		// The chunks of one segment never overlap, so each is a piece.
-		for reader.Seek(Query{Device: device, Window: everyTime}); ; {
-			piece, err := reader.Next()
-			if err != nil {
-				return err
-			} else if piece.Done() {
-				break
-			}
-			digest.Add(sensor, device, piece.Times, piece.Values)
-			integers, scale := coder.encoder.Integers(piece.Values)
-			chunks = append(chunks, placedRow{row: row{Summary: summarize(piece.Times, piece.Values, integers, scale)}})
-		}
-		for _, coarse := range [...]bool{false, true} {
-			rows, level, err := reader.parts[0].rows(reader.files, sensor, &Query{Device: device, Window: everyTime, Summaries: true, calendar: utcDays}, coarse)
-			if err != nil {
-				return err
-			}
-			if level == dayLevel {
-				chunks = mergeDays(chunks)
-			}
-			if !slices.EqualFunc(rows, chunks, func(stored row, made placedRow) bool { return bitsOf(stored.Summary) == bitsOf(made.Summary) }) {
-				return fmt.Errorf("segment %s has wrong summaries of sensor %q of %s", info.ID, sensor, device)
-			}
-		}
-		return pace()
-	})
-	if err == nil && digest != info.Digest {
-		err = fmt.Errorf("segment %s has the readings %v, and should have %v", info.ID, digest, info.Digest)
-	}
-	return err
-}
-
-func bitsOf(s scan.Summary) (bits [9]uint64) {
-	for i, value := range [...]float64{s.Sum, s.Spread, s.Min, s.Max, s.First, s.Last} {
-		// Arithmetic may give any NaN.
-		if bits[i] = math.Float64bits(value); math.IsNaN(value) {
-			bits[i] = math.MaxUint64
-		}
-	}
-	bits[6], bits[7], bits[8] = uint64(s.Count), uint64(s.FirstTime), uint64(s.LastTime)
-	return bits
-}

@@ -22,6 +22,8 @@ import (
 type memory struct {
 	files        map[ID][]byte
 	reads, bytes atomic.Int64
+	// format is that of the next files.
+	format Format
 }
 
 func (m *memory) ReadFrames(ref Ref, frames []byte, offset int64) error {
@@ -34,7 +36,7 @@ func (m *memory) ReadFrames(ref Ref, frames []byte, offset int64) error {
 }
 
 func newFiles() (*memory, Files) {
-	m, cache := &memory{files: map[ID][]byte{}}, new(Cache)
+	m, cache := &memory{files: map[ID][]byte{}, format: Summarized}, new(Cache)
 	cache.SetLimit(1 << 20)
 	return m, Files{Source: m, Cache: cache}
 }
@@ -50,7 +52,7 @@ func unpaced() error { return nil }
 
 func (m *memory) write(t testing.TB, fill func(*Writer) error) Info {
 	var file bytes.Buffer
-	w := NewWriter(&file, NewID())
+	w := NewWriter(&file, NewID(), m.format)
 	check(t, fill(w))
 	info, err := w.Finish()
 	check(t, err)
@@ -230,6 +232,7 @@ func TestAnswersDoNotDependOnHowReadingsAreDealtToSegments(t *testing.T) {
 		parts := make([]Part, 1+random.IntN(12))
 		all := randomSensors(random, len(parts))
 		for i := range parts {
+			source.format = []Format{Summarized, Plain, Summarized}[i%3]
 			info := source.writePart(t, random, all, i)
 			check(t, Verify(source, info, unpaced))
 			parts[i] = info.Part()
@@ -350,7 +353,7 @@ func TestReadingsOutOfOrderAreRefused(t *testing.T) {
 		"a device twice": {{"s", deviceA, 1}, {"t", deviceA, 1}, {"s", deviceA, 2}},
 		"a device again": {{"s", deviceA, 1}, {"s", deviceB, 1}, {"s", deviceA, 2}},
 	} {
-		w := NewWriter(new(bytes.Buffer), NewID())
+		w := NewWriter(new(bytes.Buffer), NewID(), Summarized)
 		var err error
 		for _, call := range calls {
 			err = errors.Join(err, w.Add(call.sensor, call.device, []int64{call.time}, []float64{0}))

@@ -19,6 +19,24 @@ type row struct {
 	// A chunk is size bytes at an offset from the start of its run, in the page of that number.
 	offset     int64
 	size, page int32
+	// Its cells, if it has any, are cellsSize bytes at an offset from the start of their page.
+	cellsOffset, cellsSize int32
+}
+
+// place is where a chunk or its cells lie: at an offset from the start of their run, in the page of some number.
+type place struct {
+	extent
+	page int32
+}
+
+func (r *row) window() scan.Window { return scan.Window{From: r.FirstTime, To: r.LastTime} }
+
+func (r *row) chunk() place { return place{extent{r.offset, int64(r.size)}, r.page} }
+
+// cells is given the pages of the row's table.
+func (r *row) cells(pages []int64) place {
+	page := r.page + int32(len(pages)/2)
+	return place{extent{pages[page] + int64(r.cellsOffset), int64(r.cellsSize)}, page}
 }
 
 // table is a run's chunks or days. It is immutable.
@@ -27,7 +45,7 @@ type table struct {
 	// rows[starts[d]:starts[d+1]] are device d's, oldest first.
 	starts []int32
 	rows   []row
-	// pages holds the offset of each stretch of chunks that start in one hour, and then the end of the last.
+	// pages holds the offset of each stretch of chunks that start in one hour, then that of each one's cells if there are any, and then the end.
 	pages []int64
 }
 
@@ -40,6 +58,8 @@ func (t *table) bytes() int64 {
 type placedRow struct {
 	row
 	device int32
+	// scale is that of a chunk's values.
+	scale uint8
 }
 
 // column fills the coder's integers from some rows.
@@ -53,20 +73,15 @@ func (c *chunkCoder) column(rows []placedRow, of func(i int, r *placedRow) int64
 
 // appendTable stores a table by columns.
 func (c *chunkCoder) appendTable(dst []byte, devices []keys.Key, rows []placedRow) []byte {
-	dst = wire.AppendUint(wire.AppendUint(dst, len(devices)), len(rows))
-	var last keys.Key
-	for _, device := range devices {
-		dst, last = appendAfter(dst, last, device), device
-	}
+	dst = appendDevices(wire.AppendUint(wire.AppendUint(dst, len(devices)), len(rows)), devices)
 	dst = block.AppendDifferences(dst, c.column(rows, func(_ int, r *placedRow) int64 { return int64(r.device) }))
-	dst = block.AppendTrend(dst, c.column(rows, func(_ int, r *placedRow) int64 { return int64(r.size) }))
-	dst = block.AppendTrend(dst, c.column(rows, func(_ int, r *placedRow) int64 { return r.Count }))
+	dst = block.AppendTrend(dst, c.column(rows, func(_ int, r *placedRow) int64 { return int64(r.size) }), false)
+	dst = block.AppendTrend(dst, c.column(rows, func(_ int, r *placedRow) int64 { return r.Count }), false)
 	for _, of := range [...]func(int, *placedRow) int64{
 		func(_ int, r *placedRow) int64 { return r.FirstTime },
 		func(_ int, r *placedRow) int64 { return r.LastTime - r.FirstTime },
 	} {
-		times := c.column(rows, of)
-		dst = block.AppendDifferences(wire.AppendUint(dst, uint64(block.ToTicks(times))), times)
+		dst = appendTimes(dst, c.column(rows, of))
 	}
 
 	// The other values of a row are stored as their distances from its first.
@@ -90,7 +105,32 @@ func (c *chunkCoder) appendTable(dst []byte, devices []keys.Key, rows []placedRo
 	}
 	dst = block.AppendNumbers(append(dst, sumScale), integers)
 	integers, scale = c.encoder.Integers(values[n : 2*n])
-	return block.AppendDifferences(append(dst, scale), integers)
+	dst = block.AppendDifferences(append(dst, scale), integers)
+	if slices.ContainsFunc(rows, func(r placedRow) bool { return r.cellsSize > 0 }) {
+		dst = block.AppendDifferences(dst, c.column(rows, func(_ int, r *placedRow) int64 { return int64(r.cellsSize) }))
+	}
+	return dst
+}
+
+// appendTimes appends some times or lengths of time, and overwrites them.
+func appendTimes(dst []byte, times []int64) []byte {
+	return block.AppendDifferences(wire.AppendUint(dst, uint64(block.ToTicks(times))), times)
+}
+
+func readTimes(in *wire.Reader, times []int64) {
+	unit := int64(in.Uint())
+	block.ReadDifferences(in, times)
+	for i := range times {
+		times[i] *= unit
+	}
+}
+
+func appendDevices(dst []byte, devices []keys.Key) []byte {
+	var last keys.Key
+	for _, device := range devices {
+		dst, last = appendAfter(dst, last, device), device
+	}
+	return dst
 }
 
 // appendAfter appends a key as how much it shares with the one before, and the rest.
@@ -189,10 +229,8 @@ func (d *tableDecoder) decode(encoded []byte) (*table, error) {
 	}
 	block.ReadTrend(&in, sizes)
 	block.ReadTrend(&in, counts)
-	unit := int64(in.Uint())
-	block.ReadDifferences(&in, times)
-	lengthUnit := int64(in.Uint())
-	block.ReadDifferences(&in, lengths)
+	readTimes(&in, times)
+	readTimes(&in, lengths)
 
 	scale := in.Byte()
 	block.ReadDifferences(&in, ends[:n])
@@ -214,30 +252,44 @@ func (d *tableDecoder) decode(encoded []byte) (*table, error) {
 	block.ReadDifferences(&in, spare)
 	block.Values(spreads, spare, scale)
 
-	var offset, pageHour int64
-	pages := spare
-	for i, size := range sizes {
-		if size < 0 || size > math.MaxInt32 {
-			return nil, wire.ErrMalformed
-		}
-		times[i] *= unit
-		if own := floorDiv(times[i], hour); i == 0 || own != pageHour {
-			t.pages, pageHour = append(t.pages, offset), own
-		}
-		offsets[i], pages[i], offset = offset, int64(len(t.pages)-1), offset+size
+	cellsSizes, pages := ends[:n], spare
+	if clear(cellsSizes); in.Len() > 0 {
+		block.ReadDifferences(&in, cellsSizes)
+	}
+	cellsOffsets := ends[n : 2*n]
+	if !t.layOut(times, sizes, cellsSizes, offsets, cellsOffsets, pages) {
+		return nil, wire.ErrMalformed
 	}
 	d.rows = resize(d.rows, n)
-	t.pages, t.rows = append(t.pages, offset), d.rows
+	t.rows = d.rows
 	for place, i := range order {
 		r := &t.rows[place]
 		r.Count, r.Sum, r.Spread, r.Min, r.Max = counts[i], sums[i], spreads[i], least[i], most[i]
-		r.FirstTime, r.LastTime, r.First, r.Last = times[i], times[i]+lengths[i]*lengthUnit, firsts[i], lasts[i]
-		r.offset, r.size, r.page = offsets[i], int32(sizes[i]), int32(pages[i])
+		r.FirstTime, r.LastTime, r.First, r.Last = times[i], times[i]+lengths[i], firsts[i], lasts[i]
+		r.offset, r.size, r.page, r.cellsOffset, r.cellsSize = offsets[i], int32(sizes[i]), int32(pages[i]), int32(cellsOffsets[i]), int32(cellsSizes[i])
 	}
-	if in.Len() > 0 {
-		in.Fail()
+	return t, in.End()
+}
+
+// layOut sets t.pages, and each stored row's offsets and page, from their first times and sizes. It reports whether those make sense.
+func (t *table) layOut(times, sizes, cellsSizes, offsets, cellsOffsets, pages []int64) bool {
+	var offset, cells, pageHour int64
+	var cellsPages []int64
+	for i, size := range sizes {
+		if own := floorDiv(times[i], hour); i == 0 || own != pageHour {
+			t.pages, cellsPages, pageHour = append(t.pages, offset), append(cellsPages, cells), own
+		}
+		offsets[i], cellsOffsets[i], pages[i] = offset, cells-cellsPages[len(cellsPages)-1], int64(len(t.pages)-1)
+		if uint64(size|cellsSizes[i]|cellsOffsets[i]) > math.MaxInt32 {
+			return false
+		}
+		offset, cells = offset+size, cells+cellsSizes[i]
 	}
-	return t, in.Err()
+	for i := 0; cells > 0 && i < len(cellsPages); i++ {
+		t.pages = append(t.pages, offset+cellsPages[i])
+	}
+	t.pages = append(t.pages, offset+cells)
+	return true
 }
 
 // sortByDevice sets t.starts from each stored row's device, and order to those rows' positions. It reports whether all the devices exist.

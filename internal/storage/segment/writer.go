@@ -52,18 +52,20 @@ var noTimes = scan.Window{From: math.MaxInt64, To: math.MinInt64}
 
 func widen(w *scan.Window, from, to int64) { w.From, w.To = min(w.From, from), max(w.To, to) }
 
-// Writer writes one segment. It holds a run's chunks and all the tables in memory. It belongs to one goroutine.
+// Writer writes one segment. It holds a run's chunks, and all the tables and totals, in memory. It belongs to one goroutine.
 type Writer struct {
 	frames frameWriter
+	format Format
 	coder  chunkCoder
+	totals totalsBuilder
 	info   Info
 	runs   []writtenRun
 
-	// These are of the current run. Its rows are by device, and their offsets are in chunks.
-	sensor  string
-	devices []keys.Key
-	rows    []placedRow
-	chunks  []byte
+	// These are of the current run. Its rows are by device, and their offsets are in chunks and cells.
+	sensor        string
+	devices       []keys.Key
+	rows          []placedRow
+	chunks, cells []byte
 	// times and values are the last device's readings that are in no chunk yet, and newest is its last time.
 	times  []int64
 	values []float64
@@ -73,11 +75,12 @@ type Writer struct {
 type writtenRun struct {
 	run
 	chunkTable, dayTable []byte
+	totals               writtenTotals
 }
 
 // NewWriter starts a segment.
-func NewWriter(out io.Writer, id ID) *Writer {
-	return &Writer{frames: frameWriter{out: out, id: id}, info: Info{Span: keys.Span{Start: keys.Max, End: keys.Min}, Window: noTimes}}
+func NewWriter(out io.Writer, id ID, format Format) *Writer {
+	return &Writer{format: format, frames: frameWriter{out: out, id: id}, info: Info{Span: keys.Span{Start: keys.Max, End: keys.Min}, Window: noTimes}}
 }
 
 var errOrder = errors.New("a segment's readings are out of order")
@@ -127,8 +130,13 @@ func (w *Writer) cutChunks(least int) {
 	for len(times) >= least {
 		n, r := firstChunk(times), placedRow{device: int32(len(w.devices) - 1)}
 		r.offset = int64(len(w.chunks))
-		w.chunks, r.Summary = w.coder.append(w.chunks, times[:n], values[:n])
+		w.chunks, r.Summary, r.scale = w.coder.append(w.chunks, times[:n], values[:n], w.format >= Summarized)
 		r.size = int32(int64(len(w.chunks)) - r.offset)
+		if w.format >= Summarized && len(w.cells) < maxRunBytes {
+			r.cellsOffset = int32(len(w.cells))
+			w.cells = w.coder.appendChunkCells(w.cells, times[:n], values[:n], r.scale)
+			r.cellsSize = int32(len(w.cells)) - r.cellsOffset
+		}
 		w.rows, times, values = append(w.rows, r), times[n:], values[n:]
 	}
 	w.times, w.values = append(w.times[:0], times...), append(w.values[:0], values...)
@@ -152,15 +160,37 @@ func (w *Writer) endRun() {
 	if days := mergeDays(w.rows); 2*len(days) <= len(w.rows) {
 		r.dayTable = w.coder.appendTable(nil, w.devices, days)
 	}
+	if w.format >= Summarized {
+		r.totals = w.makeTotals()
+	}
 	slices.SortStableFunc(w.rows, func(a, b placedRow) int { return cmp.Compare(floorDiv(a.FirstTime, hour), floorDiv(b.FirstTime, hour)) })
 	for _, chunk := range w.rows {
 		w.frames.write(w.chunks[chunk.offset:][:chunk.size])
 		widen(&r.window, chunk.FirstTime, chunk.LastTime)
 	}
+	for _, chunk := range w.rows {
+		w.frames.write(w.cells[chunk.cellsOffset:][:chunk.cellsSize])
+	}
 	r.chunkTable = w.coder.appendTable(nil, w.devices, w.rows)
 	widen(&w.info.Window, r.window.From, r.window.To)
 	w.info.Span = keys.Span{Start: min(w.info.Span.Start, r.first), End: max(w.info.Span.End, r.last.Next())}
-	w.runs, w.devices, w.rows, w.chunks = append(w.runs, r), w.devices[:0], w.rows[:0], w.chunks[:0]
+	w.runs, w.devices, w.rows, w.chunks, w.cells = append(w.runs, r), w.devices[:0], w.rows[:0], w.chunks[:0], w.cells[:0]
+}
+
+// makeTotals decodes the run again, since only now is it known how dense its readings are. The rows must be by device.
+func (w *Writer) makeTotals() writtenTotals {
+	w.totals.start(w.devices)
+	for i := range w.rows {
+		w.totals.foresee(int(w.rows[i].device), &w.rows[i].row)
+	}
+	var chunk readings
+	for i := 0; i < len(w.rows) && w.totals.width() > 0; i++ {
+		r := &w.rows[i]
+		chunk.times, chunk.values = chunk.times[:0], chunk.values[:0]
+		w.frames.err = cmp.Or(w.frames.err, w.coder.read(&chunk, w.chunks[r.offset:][:r.size], &r.Summary, everyTime))
+		w.totals.add(chunk.times, chunk.values, r.scale)
+	}
+	return w.totals.finish(&w.coder)
 }
 
 // Finish ends the segment, which must have some readings. It syncs nothing.
@@ -177,12 +207,23 @@ func (w *Writer) Finish() (_ Info, err error) {
 			return Info{}, fmt.Errorf("%w: sensor %q of %s", errOrder, r.sensor, r.first)
 		}
 		runs[i] = r.run
+	}
+	offsets := make([][len(totalsWidths)]int64, len(runs))
+	for level := range totalsWidths {
+		for i := range w.runs {
+			offsets[i][level] = w.frames.write(w.runs[i].totals.levels[level]).offset
+		}
+	}
+	for i := range w.runs {
+		runs[i].roster = w.frames.write(w.runs[i].totals.placed(offsets[i]))
+	}
+	for i, r := range w.runs {
 		runs[i].chunks = w.frames.write(r.chunkTable)
 	}
 	for i, r := range w.runs {
 		runs[i].days = w.frames.write(r.dayTable)
 	}
-	w.frames.write(appendIndex(nil, runs))
+	w.frames.write(appendIndex(nil, runs, w.format))
 	w.info.Ref, err = w.frames.finish()
 	return w.info, err
 }

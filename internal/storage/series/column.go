@@ -52,8 +52,8 @@ type Column struct {
 	sealed Progress
 	// cached belongs to a BlockCache. It is nil unless that keeps some of the column's blocks.
 	cached atomic.Pointer[runSet]
-	// wideMisses counts the first slots that reads of many have not found in the cache.
-	wideMisses atomic.Uint32
+	// sealedMisses is for Reader.hasPaidFor.
+	sealedMisses atomic.Uint32
 	// index belongs to the readers. It is nil until they have built a page of it.
 	index atomic.Pointer[index]
 	// phase staggers block ends and folds between columns.

@@ -33,12 +33,27 @@ func (r *Reader) runFrom(slot Slot, from int64) (_ scan.Window, possible bool) {
 	return window, found && r.fitsCache(slot, window)
 }
 
+// hasPaidFor counts a read of a slot's segments. It reports whether those of its column have lately cost as much as making every slot's run would.
+// A read takes summaries and a few readings, whatever its window, and a run has all the readings.
+func (r *Reader) hasPaidFor(slot Slot, run scan.Window) bool {
+	const bytesPerRead, countBits = 256, 24
+	period, misses := r.caches.Indexes.Tick()/demandTicks<<countBits, &r.column.sealedMisses
+	seen := misses.Load()
+	if seen>>countBits != period>>countBits {
+		seen = period
+	}
+	paid := int(seen-period) >= min(len(r.tile.archived)*(1+r.runSize(slot, run)/bytesPerRead), 1<<countBits-1)
+	if !paid {
+		// Readers that count at once only put the cache off a little.
+		misses.Store(seen + 1)
+	}
+	return paid
+}
+
 // worthCaching counts a miss of the cache, and reports whether it should be filled.
 func (r *Reader) worthCaching(slot Slot, window scan.Window, kept *run) bool {
 	whole, possible := r.runFrom(slot, window.From)
-	// Filling takes a few times as long as reading, and the first read of a line may be the last.
-	if seen := &r.column.wideMisses; r.wide && int(seen.Load()) < len(r.tile.archived) && r.sealed.of(slot) != never {
-		seen.Add(1)
+	if isOutgrown := kept != nil && kept.window.From <= whole.From; r.sealed.of(slot) != never && !isOutgrown && (!possible || !r.hasPaidFor(slot, whole)) {
 		return false
 	}
 	r.misses++

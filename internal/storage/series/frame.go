@@ -272,11 +272,9 @@ func (r *Reader) addBlocksOf(f *frame, window scan.Window) error {
 	}
 	for i, m := range f.members {
 		r.prefetchAhead(f.members, i, window, parts)
-		var s scan.Summary
 		var err error
 		if oneBucket {
-			err = r.summarizeTile(m.From, window, f.need, &s)
-			f.cells.AddSummary(base+int(m.To), &s)
+			err = r.addWholeOf(f, m.From, base+int(m.To), window)
 		} else {
 			err = r.addBucketsOf(f, m.From, int(m.To), window)
 		}
@@ -285,6 +283,13 @@ func (r *Reader) addBlocksOf(f *frame, window scan.Window) error {
 		}
 	}
 	return nil
+}
+
+func (r *Reader) addWholeOf(f *frame, slot Slot, cell int, window scan.Window) error {
+	var s scan.Summary
+	err := r.summarizeTile(slot, window, f.need, &s)
+	f.cells.AddSummary(cell, &s)
+	return err
 }
 
 func (r *Reader) addBucketsOf(f *frame, slot Slot, class int, window scan.Window) error {
@@ -300,7 +305,7 @@ func (r *Reader) addBucketsOf(f *frame, slot Slot, class int, window scan.Window
 	}
 	sealed, err := r.uncachedSealed(slot, window)
 	if sealed {
-		window, err = r.readSealed(slot, window, f.buckets, func(part *scan.Summary) { f.addPart(class, part) },
+		window, err = r.readSealed(slot, window, f.buckets, f.need, func(part *scan.Summary) { f.addPart(class, part) },
 			func(times []int64, values []float64) { f.addRun(class, times, values) })
 	}
 	if err != nil {

@@ -29,6 +29,28 @@ type LineClasses struct {
 	hash   uint64
 	// changed is the tick of Indexes in which they last did.
 	changed int64
+	// partial says that some groups are left out for one read, so no timeline serves it.
+	partial bool
+}
+
+// Without returns the classes for a read that leaves out some groups.
+func (c *LineClasses) Without(groups []int) *LineClasses {
+	rest := LineClasses{groups: slices.Clone(c.groups), count: c.count, partial: true}
+	for _, group := range groups {
+		rest.groups[group] = new(selection)
+	}
+	return &rest
+}
+
+// Of returns the classes of one group, whose devices have some slots.
+func (c *LineClasses) Of(group int, ofDevices []Slot) scan.Classes {
+	classes := scan.Classes{Count: c.count}
+	for device, slot := range ofDevices {
+		if class := c.groups[group].classes.of[slot]; class != unwanted {
+			classes.Devices, classes.Of = append(classes.Devices, int32(device)), append(classes.Of, class)
+		}
+	}
+	return classes
 }
 
 // With returns c, which may be nil, with one of so many groups replaced: wanted[i] has class classes.Of[i].
@@ -80,6 +102,7 @@ type LineRead struct {
 	Stamp  topology.Stamp
 	Caches *Caches
 	LineOpener
+	LineHistory
 }
 
 // SummarizeLine is scan.Line.Summarize.
@@ -91,13 +114,17 @@ func (r *Reader) SummarizeLine(read *LineRead, out []scan.Summary) error {
 	clear(read.Present)
 	done, err := r.addTimeline(f, read, classes)
 	if !done && err == nil {
-		err = r.addColumns(f, read, classes)
+		done, err = r.addByTotals(f, read, classes)
+	}
+	if !done && err == nil {
+		err = r.eachColumn(f, read, classes, func() error { return r.addColumn(f, read.Window, read.Present) })
 	}
 	r.cells.Summaries(out)
 	return err
 }
 
-func (r *Reader) addColumns(f *frame, read *LineRead, classes *LineClasses) error {
+// eachColumn points the reader and the frame at each group that has wanted slots.
+func (r *Reader) eachColumn(f *frame, read *LineRead, classes *LineClasses, visit func() error) error {
 	const lookAhead = 16
 	columns := read.Column.Columns
 	for i, c := range columns {
@@ -124,7 +151,7 @@ func (r *Reader) addColumns(f *frame, read *LineRead, classes *LineClasses) erro
 		}
 		f.copy(classes.groups[i])
 		f.classes.count = classes.count
-		if err := r.addColumn(f, read.Window, read.Present); err != nil {
+		if err := visit(); err != nil {
 			return err
 		}
 	}
@@ -133,6 +160,9 @@ func (r *Reader) addColumns(f *frame, read *LineRead, classes *LineClasses) erro
 
 // addTimeline adds a read's readings if a timeline has them. Otherwise it builds one if that is in demand.
 func (r *Reader) addTimeline(f *frame, read *LineRead, classes *LineClasses) (done bool, err error) {
+	if classes.partial {
+		return false, nil
+	}
 	l, all := read.Column, &read.Caches.Indexes
 	// place is that of the classes' timeline, or else of the one that has been idle longest.
 	place, oldest := &l.timelines[0], int64(math.MaxInt64)

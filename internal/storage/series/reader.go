@@ -25,8 +25,8 @@ type History interface {
 	// takes up where the one before it ends.
 	Rollups(slot Slot, window scan.Window, dst []scan.Summary) ([]scan.Summary, error)
 	// Pieces visits a sealed slot's readings in the window, oldest first, with summaries in place of some that lie in one bucket.
-	// For any other slot it does nothing.
-	Pieces(slot Slot, window scan.Window, buckets scan.Buckets, summary func(*scan.Summary), readings func([]int64, []float64)) (sealed bool, _ error)
+	// Unless the ends are needed, a summary's times may only bound its readings'. For any other slot it does nothing.
+	Pieces(slot Slot, window scan.Window, buckets scan.Buckets, need scan.Need, summary func(*scan.Summary), readings func([]int64, []float64)) (sealed bool, _ error)
 	// Pass visits a sealed slot's readings in the window, and reports whether the visitor wants more. For any other slot it does nothing.
 	Pass(slot Slot, window scan.Window, pass scan.Pass) (sealed, more bool, _ error)
 	// Await gives up the core until a channel is closed, or for so long.

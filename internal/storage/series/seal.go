@@ -135,9 +135,9 @@ func (r *Reader) uncachedSealed(slot Slot, window scan.Window) (bool, error) {
 
 // readSealed reads that part, and returns the rest of the window. Making blocks of those readings would take longer
 // than decoding them. Its functions go to the heap, so callers make them only for this call.
-func (r *Reader) readSealed(slot Slot, window scan.Window, buckets scan.Buckets, summary func(*scan.Summary), readings func([]int64, []float64)) (scan.Window, error) {
+func (r *Reader) readSealed(slot Slot, window scan.Window, buckets scan.Buckets, need scan.Need, summary func(*scan.Summary), readings func([]int64, []float64)) (scan.Window, error) {
 	older, _ := r.older(slot, r.visible(slot, window))
-	sealed, err := r.history.Pieces(slot, older, buckets, summary, readings)
+	sealed, err := r.history.Pieces(slot, older, buckets, need, summary, readings)
 	if sealed {
 		window.From = older.To + 1
 	}
@@ -147,8 +147,10 @@ func (r *Reader) readSealed(slot Slot, window scan.Window, buckets scan.Buckets,
 // addRun adds one slot's readings to a class, a bucket at a time.
 func (f *frame) addRun(class int, times []int64, values []float64) {
 	for len(times) > 0 {
-		start := f.startOf(times[0])
-		count := sort.Search(len(times), func(i int) bool { return uint64(times[i]-start) >= uint64(f.buckets.Width) })
+		start, count := f.startOf(times[0]), len(times)
+		if width := uint64(f.buckets.Width); width > 0 && uint64(times[count-1]-start) >= width {
+			count = sort.Search(count, func(i int) bool { return uint64(times[i]-start) >= width })
+		}
 		var s scan.Summary
 		block.AddReadings(&s, times[:count], values[:count], f.need)
 		f.cells.AddSummary(f.firstCell(times[0])+class, &s)

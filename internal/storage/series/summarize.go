@@ -79,7 +79,7 @@ func (r *Reader) addBlocks(slot Slot, window scan.Window, need scan.Need, s *sca
 	sealed, err := r.uncachedSealed(slot, window)
 	if sealed {
 		older := new(*s)
-		window, err = r.readSealed(slot, window, scan.Buckets{}, func(part *scan.Summary) { block.Merge(older, part, need) },
+		window, err = r.readSealed(slot, window, scan.Buckets{}, need, func(part *scan.Summary) { block.Merge(older, part, need) },
 			func(times []int64, values []float64) { block.AddReadings(older, times, values, need) })
 		*s = *older
 	}
@@ -126,7 +126,7 @@ func (r *Reader) Buckets(slot Slot, window scan.Window, origin, width int64, nee
 	}
 	sealed, err := r.uncachedSealed(slot, window)
 	if sealed {
-		window, err = r.readSealed(slot, window, scan.Buckets{Start: origin, Width: width}, func(part *scan.Summary) { buckets.merge(part, visit) },
+		window, err = r.readSealed(slot, window, scan.Buckets{Start: origin, Width: width}, need, func(part *scan.Summary) { buckets.merge(part, visit) },
 			func(times []int64, values []float64) { buckets.add(times, values, visit) })
 	}
 	if err != nil {

@@ -31,7 +31,7 @@ func (o *owner) restore(device keys.Key) {
 		return
 	}
 	var memory bytes.Buffer
-	held, s, writer := o.now.devices[device], sensors[restoredSensor], segment.NewWriter(&memory, segment.NewID())
+	held, s, writer := o.now.devices[device], sensors[restoredSensor], segment.NewWriter(&memory, segment.NewID(), segment.Summarized)
 	for at := o.w.dataTime() - hour - rand.Int64N(10*hour); len(held.points[restoredSensor]) == 0 || at < o.w.dataTime()-hour; at += s.period {
 		p := point{at, someValue()}
 		held.points[restoredSensor] = append(held.points[restoredSensor], p)

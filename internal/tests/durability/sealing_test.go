@@ -47,6 +47,11 @@ func (p *process) ReadFrames(ref segment.Ref, frames []byte, offset int64) (fail
 	return failures
 }
 
+// Format implements storage.Output.
+func (p *process) Format() segment.Format {
+	return pick(segment.Plain, segment.Summarized, segment.Summarized)
+}
+
 // NewDraft implements storage.Output.
 func (p *process) NewDraft() (*segment.Draft, error) { return p.segments.NewDraft() }
 

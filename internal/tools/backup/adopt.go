@@ -25,6 +25,7 @@ import (
 type adopter struct {
 	store   objects.Store
 	streams streams
+	format  segment.Format
 	// diskPatience is how long full disks may take to make room, as by moving history to a bucket.
 	diskPatience time.Duration
 	progress     func(bytes int64)
@@ -36,6 +37,13 @@ func (o Options) adoptSeries(ctx context.Context, target client.Target, store ob
 	defer a.streams.close()
 	if slices.ContainsFunc(manifest.Definitions, isArchiveAfter) {
 		a.diskPatience = 15 * time.Minute
+	}
+	if err := a.run(ctx, func(connection *pgx.Conn) error {
+		cluster, err := clusterVersion(ctx, connection)
+		a.format = segment.FormatFor(cluster)
+		return err
+	}); err != nil {
+		return err
 	}
 	parts := map[string][]Part{}
 	for _, part := range manifest.Parts {
@@ -79,7 +87,7 @@ func (a adopter) exec(ctx context.Context, statement string, args ...any) error 
 // It returns those from which something was deleted.
 func (a adopter) eachBatch(ctx context.Context, parts []Part, visit func(*export.Batch)) (corrected []Part, _ error) {
 	const batchBytes = 64 << 20
-	batch, size := new(export.Batch), 0
+	batch, size := &export.Batch{Format: a.format}, 0
 	for _, part := range parts {
 		hasDeletions := false
 		err := part.eachRecord(ctx, a.store, func(record []byte) error {
@@ -89,7 +97,7 @@ func (a adopter) eachBatch(ctx context.Context, parts []Part, visit func(*export
 			}
 			if size >= batchBytes && !batch.Continues(page) {
 				visit(batch)
-				batch, size = new(export.Batch), 0
+				batch, size = &export.Batch{Format: a.format}, 0
 			}
 			hasDeletions = hasDeletions || page.HasDeletions()
 			batch.Add(page)

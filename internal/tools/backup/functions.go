@@ -15,9 +15,15 @@ import (
 // Cluster version 7 revised some functions. A view from before then is restored with the old ones, since
 // a roll-up's frozen parts were made by them.
 
-func hasRevisedViews(ctx context.Context, connection *pgx.Conn) (has bool, err error) {
-	err = connection.QueryRow(ctx, "SELECT cluster_version >= $1 FROM shoal.cluster", int64(version.V7)).Scan(&has)
-	return has, err
+func hasRevisedViews(ctx context.Context, connection *pgx.Conn) (bool, error) {
+	cluster, err := clusterVersion(ctx, connection)
+	return cluster >= version.V7, err
+}
+
+func clusterVersion(ctx context.Context, connection *pgx.Conn) (version.Cluster, error) {
+	var number int64
+	err := connection.QueryRow(ctx, "SELECT cluster_version FROM shoal.cluster").Scan(&number)
+	return version.Cluster(number), err
 }
 
 // viewHead matches CREATE VIEW up to its options, and the start of those if it has any.

@@ -246,7 +246,9 @@ func sortedAnswer(t *testing.T, connection *pgx.Conn, query string) string {
 }
 
 func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
-	for seed := range uint64(tier.Seeds(*schemas)) {
+	// The last few also have a line whose segments have all kinds of summary.
+	plain := uint64(tier.Seeds(*schemas))
+	for seed := range plain + max(plain/2, 1) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			source := nodetest.Start(t, 1, nodetest.SealSoon, func(config *node.Config) { config.Segments.SealAge = time.Millisecond })
 			m := &schemaMaker{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, cluster: source, connection: source.Connect(0),
@@ -266,11 +268,16 @@ func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
 			for range steps / 5 {
 				pick(m, m.changeAccess, m.changeAccess, m.alter)()
 			}
+			if seed >= plain {
+				m.try("ALTER TABLE readings RESET (retention)")
+				source.SealBusyLine(0)
+				m.try("DELETE FROM readings WHERE line = 'busy' AND device = 'd%d' AND ts > '2024-01-01 01:11:11Z'", 100+m.IntN(60))
+			}
 			history := startHistory(t, m.Rand, m.connection)
 			manifest, restored := copyCluster(t, source)
 			mustRun(t, restored, manifest.Withheld...)
 
-			queries := []string{retentions, "SELECT kind, name, statement FROM shoal.definitions WHERE kind NOT IN ('text', 'rejected', 'resume')",
+			queries := []string{retentions, nodetest.BusyLineChart, "SELECT kind, name, statement FROM shoal.definitions WHERE kind NOT IN ('text', 'rejected', 'resume')",
 				"SELECT rolname, rolconfig, relname, relacl, has_table_privilege(rolname, c.oid, 'SELECT') FROM pg_roles, pg_class c WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'v', 'm')"}
 			for _, d := range manifest.Definitions {
 				switch d.Kind {

@@ -1,0 +1,106 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/storage/segment"
+	"shoal/internal/storage/series"
+	"shoal/internal/values/keys"
+)
+
+// This file makes a wholeLine a series.LineHistory.
+
+// lineTotals is the scratch memory of that.
+type lineTotals struct {
+	members []segment.Member
+	parts   []segment.Part
+	across  segment.Across
+}
+
+func summaryQuery(window scan.Window, buckets scan.Buckets, need scan.Need) segment.Query {
+	return segment.Query{Window: window, Summaries: true, Origin: buckets.Start, Width: buckets.Width, Only: need | scan.NeedCount}
+}
+
+// HasTotals implements series.LineHistory.
+func (l *wholeLine) HasTotals(window scan.Window, buckets scan.Buckets, need scan.Need) (bool, error) {
+	v, t := l.view, &l.view.totals
+	first, last := l.Layouts[0].Names, l.Layouts[len(l.Layouts)-1].Names
+	if len(first) == 0 || len(last) == 0 {
+		return false, nil
+	}
+	line := l.Groups[0].Line
+	span := keys.Span{Start: line.Device(first[0]), End: line.Device(last[len(last)-1]).Next()}
+	t.members, t.parts = t.members[:0], t.parts[:0]
+	for rest := span; !rest.Empty(); {
+		state, end := v.sealedFrom(rest.Start)
+		own := keys.Span{Start: rest.Start, End: min(end, rest.End)}
+		if own.Empty() || !state.Covers(own) {
+			return false, nil
+		}
+		t.parts, rest.Start = state.Parts(l.table, own, window, t.parts), end
+	}
+	q := summaryQuery(window, buckets, need)
+	q.Device = span.Start
+	has, err := v.store.segments(v.task).HasTotals(l.sensor, t.parts, q)
+	return has, v.historyError(err)
+}
+
+// Enlist implements series.LineHistory.
+func (l *wholeLine) Enlist(slot series.Slot, window scan.Window) {
+	t, at := &l.view.totals, &l.view.blocks.target
+	t.members = append(t.members, segment.Member{Device: at.line.Device(at.layout.NameOf(slot)), Window: window})
+}
+
+// ReadEnlisted implements series.LineHistory. It takes the list of segments after the columns, as every reader must.
+func (l *wholeLine) ReadEnlisted(window scan.Window, buckets scan.Buckets, need scan.Need, summary func(*scan.Summary), readings func([]int64, []float64)) error {
+	v, t, q := l.view, &l.view.totals, summaryQuery(window, buckets, need)
+	byDevice := func(a, b segment.Member) int { return cmp.Compare(a.Device, b.Device) }
+	if !slices.IsSortedFunc(t.members, byDevice) {
+		slices.SortFunc(t.members, byDevice)
+	}
+	for members := t.members; len(members) > 0; {
+		state, end := v.sealedFrom(members[0].Device)
+		own := members[:max(sort.Search(len(members), func(i int) bool { return members[i].Device >= end }), 1)]
+		members = members[len(own):]
+		// What a newer state has given up was announced before it.
+		if err := v.checkUnexpired(l.table); err != nil {
+			return err
+		}
+		t.parts = state.Parts(l.table, keys.Span{Start: own[0].Device, End: own[len(own)-1].Device.Next()}, window, t.parts[:0])
+		var ended error
+		rest, err := t.across.Read(v.store.segments(v.task), l.sensor, t.parts, own, q, func(cells []scan.Summary) error {
+			for i := range cells {
+				summary(&cells[i])
+			}
+			ended = v.task.Yield()
+			return ended
+		})
+		if err != nil {
+			return cmp.Or(ended, v.historyError(err))
+		}
+		if err := v.segments.readMembers(l.sensor, t.parts, rest, q, summary, readings); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readMembers reads some devices of a line, which leaves the cursor at no column.
+func (c *segmentCursor) readMembers(sensor string, parts []segment.Part, members []segment.Member, q segment.Query, summary func(*scan.Summary), readings func([]int64, []float64)) (err error) {
+	const fewMembers = 4
+	if len(members) == 0 {
+		return nil
+	}
+	c.tableReader.release()
+	c.reader.Reset(c.view.store.segments(c.view.task), sensor, parts, len(members) > fewMembers)
+	defer c.reader.Release()
+	for i := 0; i < len(members) && err == nil; i++ {
+		q.Device, q.Window = members[i].Device, members[i].Window
+		c.reader.Seek(q)
+		err = c.eachPiece(summary, readings)
+	}
+	return err
+}

@@ -1,0 +1,184 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// denseDevices report often enough for their segments to have cells and totals. Others lie between them, so that their line has several groups.
+var denseDevices = func() (all []keys.Key) {
+	for device := range 20 {
+		all = append(all, keys.Device("p", "l3", fmt.Sprint("d", 100+15*device)))
+	}
+	return all
+}()
+
+// TestRandomHistoriesWithTotals demands that charts of hours never depend on what is sealed, split, corrected or expired.
+func TestRandomHistoriesWithTotals(t *testing.T) {
+	for name, step := range map[string]func(*world){
+		"plain":     (*world).step,
+		"corrected": (*world).correctSome,
+		"expiring": func(w *world) {
+			if w.step(); w.random.IntN(10) == 0 {
+				w.cutoff = max(w.cutoff, epoch) + w.random.Int64N(200*second)
+				w.expire()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var byTotals atomic.Int64
+			t.Cleanup(func() {
+				if t.Log(byTotals.Load(), "reads by totals"); byTotals.Load() == 0 {
+					t.Error("no read took totals")
+				}
+			})
+			for seed := range uint64(max(*seeds/2, 1)) {
+				t.Run(fmt.Sprint(seed), func(t *testing.T) {
+					t.Parallel()
+					w := startWorld(t, 2*seed, seed%2 == 0)
+					defer w.close()
+					w.addDenseLine()
+					for round := range 120 {
+						w.appendDensely(epoch + int64(round+1)*150*second)
+						step(w)
+						w.sealingStep()
+						r := pick(w.random, pick(w.random, w.nodes).ranges)
+						// The view stays right while its readings move on.
+						view := w.openSome(r)
+						if round%3 > 0 {
+							view.Close()
+							n := pick(w.random, w.nodes)
+							r = n.ranges[n.find(pick(w.random, denseDevices))]
+							view = must(r.Open(Read{Span: r.span, Stamp: max(r.oldest, w.stamp-topology.Stamp(w.random.IntN(8))), Known: maps.Clone(w.known)}))
+						}
+						if round%6 == 0 {
+							for _, r := range w.nodes[0].ranges {
+								w.tend(r)
+							}
+						}
+						byTotals.Add(w.verifyCharts(view))
+					}
+				})
+			}
+		})
+	}
+}
+
+func (w *world) addDenseLine() {
+	var others []backend.Reading
+	for device := range 300 {
+		others = append(others, backend.Reading{Table: readingsTable, Device: keys.Device("p", "l3", fmt.Sprint("d", 100+device)), Sensor: "c", Time: epoch})
+	}
+	w.append(w.nodes[0].ranges[0].span, others)
+	w.devices = append(w.devices, denseDevices...)
+}
+
+// appendDensely brings most devices up to a time. One falls silent, and one stays behind and catches up.
+func (w *world) appendDensely(now int64) {
+	for _, r := range w.nodes[0].ranges {
+		var readings []backend.Reading
+		for i, device := range denseDevices {
+			if !r.span.Contains(device) || i == 3 && now > epoch+5000*second || i == 12 && w.random.IntN(8) > 0 {
+				continue
+			}
+			time := max(epoch, w.cutoff)
+			if all := w.model.readings[sensorID{readingsTable, device, "dense"}]; len(all) > 0 {
+				time = max(time, all[len(all)-1].time)
+			}
+			for time < now {
+				time += 4780000 + w.random.Int64N(40)*1000
+				readings = append(readings, backend.Reading{Table: readingsTable, Device: device, Sensor: "dense", Time: time, Value: float64(i*100+w.random.IntN(2000)-500) / 1000})
+			}
+		}
+		w.append(r.span, readings)
+	}
+}
+
+// verifyCharts compares some of a view with the model, and closes it. It returns how many took totals.
+func (w *world) verifyCharts(view *View) (byTotals int64) {
+	defer view.Close()
+	err := view.Batches(func(b scan.Batch) error {
+		sensor := slices.Index(b.Sensors(readingsTable), "dense")
+		for i := 0; i < 3 && sensor >= 0; i++ {
+			window := w.someWindow(sensorID{readingsTable, pick(w.random, denseDevices), "dense"})
+			window = scan.Window{From: max(window.From, epoch), To: min(window.To, epoch+20_000*second)}
+			need := pick(w.random, []scan.Need{scan.NeedCount, scan.NeedSum | scan.NeedExtremes, scan.NeedSpread | scan.NeedSum | scan.NeedExtremes})
+			var buckets scan.Buckets
+			if buckets.Width = pick(w.random, []int64{0, 15, 60, 300, 1800, 3600}) * second; buckets.Width > 0 {
+				buckets.Start = window.From - (window.From+pick(w.random, []int64{0, 0, 0, 1, 1800 * second}))%buckets.Width
+			}
+			view.totals.members = view.totals.members[:0]
+			if err := w.verifyChart(b, sensor, &view.pin, scan.ClassRead{Window: window, Buckets: buckets, Need: need}); err != nil {
+				return err
+			}
+			byTotals += min(int64(len(view.totals.members)), 1)
+		}
+		return nil
+	})
+	if excused := errors.Is(err, ErrRetired) && view.revoked.Load() || errors.Is(err, ErrTooOld) && view.stamp < w.purged; !excused {
+		check(w.t, err)
+	}
+	return byTotals
+}
+
+// verifyChart reads a batch, and the line that it starts.
+func (w *world) verifyChart(b scan.Batch, sensor int, at *pin, read scan.ClassRead) error {
+	if read.Window.From > read.Window.To {
+		return nil
+	}
+	bucketOf := func(time int64) int64 {
+		if read.Buckets.Width == 0 {
+			return 0
+		}
+		return (time - read.Buckets.Start) / read.Buckets.Width
+	}
+	got := make([]scan.Summary, bucketOf(read.Window.To)+1)
+	compare := func(devices []keys.Key) {
+		times, values := make([][]int64, len(got)), make([][]float64, len(got))
+		for _, device := range devices {
+			ownTimes, ownValues := w.model.window(sensorID{readingsTable, device, "dense"}, at, read.Window)
+			for i, time := range ownTimes {
+				bucket := bucketOf(time)
+				times[bucket], values[bucket] = append(times[bucket], time), append(values[bucket], ownValues[i])
+			}
+		}
+		for bucket := range got {
+			checkSummary(w.t, got[bucket], times[bucket], values[bucket], read.Need)
+		}
+	}
+	keysOf := func(b scan.Batch) (all []keys.Key) {
+		for _, device := range allDevices(b) {
+			all = append(all, deviceOf(b, device))
+		}
+		return all
+	}
+	if err := b.(scan.ClassBatch).SummarizeClasses(readingsTable, sensor, classesOf(allDevices(b), 1), read.Window, read.Buckets, read.Need, got); err != nil {
+		return err
+	}
+	compare(keysOf(b))
+	line := b.(scan.LineBatch).WholeLine(0)
+	if line == nil {
+		return nil
+	}
+	var devices []keys.Key
+	for batches, _ := line.Size(); batches > 0; batches-- {
+		own := line.Batch(batches - 1)
+		devices = append(devices, keysOf(own)...)
+		read.Classes = line.Reclassify(read.Classes, batches-1, classesOf(allDevices(own), 1))
+	}
+	names, _ := line.Sensors(readingsTable)
+	done, err := line.Summarize(readingsTable, slices.Index(names, "dense"), read, got)
+	if done && err == nil {
+		compare(devices)
+	}
+	return err
+}
