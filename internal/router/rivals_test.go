@@ -15,6 +15,7 @@ import (
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -154,6 +155,7 @@ func TestADevicesNumbersAndTextsAreCorrectedAtOneStamp(t *testing.T) {
 }
 
 func TestALongCorrectionAppearsAtOnce(t *testing.T) {
+	tier.Long(t)
 	r := newRivalry(t)
 	sender := r.cluster.Connect(0)
 	// The first size takes several commands, and the second several batches too.

@@ -114,6 +114,7 @@ func TestADevicesReadingsOfOneRequestAppearTogether(t *testing.T) {
 }
 
 func TestTextsThatAreSavedTogetherAreJudgedOneByOne(t *testing.T) {
+	tier.Long(t)
 	conn := nodetest.Start(t, 1).Connect(0)
 	// The second size is more than a statement holds in memory.
 	for _, count := range []int{2000, 6000} {

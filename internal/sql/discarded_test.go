@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -53,6 +54,7 @@ func TestTwoTransactionsDoNotBothTakeARowOfATableThatOneRemoves(t *testing.T) {
 }
 
 func TestALoneTransactionRemovesATableThatItHasWritten(t *testing.T) {
+	tier.Long(t)
 	eachRemoval(t, func(t *testing.T, c *sqltest.Cluster, reset, begin, remove string) {
 		s := c.Session(t)
 		for _, write := range []string{

@@ -15,6 +15,7 @@ import (
 	"shoal/internal/sql"
 	"shoal/internal/sql/spool"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 )
@@ -194,6 +195,7 @@ func (w batchWatcher) Write(ctx context.Context, readings []backend.Reading) ([]
 }
 
 func TestALargeBackfillAsksAllRangesAtOnce(t *testing.T) {
+	tier.Long(t)
 	// It spools two runs. A disk that is full before either leaves it to ask in turn.
 	for room := range 3 {
 		c, ordered, runs := sqltest.New(t), new(bool), 0

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/tests/tier"
 )
 
 // drawKeyTest returns a condition on the key (a int, b text, c numeric).
@@ -176,6 +177,7 @@ func TestPagesWithinADeviceFitTogether(t *testing.T) {
 }
 
 func TestPagesOfAJoinFitTogether(t *testing.T) {
+	tier.Long(t)
 	s := sqltest.New(t).Session(t)
 	s.Must(`INSERT INTO work_orders (plant, line, device, id, summary) SELECT 'p', 'l', 'd', k, repeat('x', 1000) FROM generate_series(1, 9000) k;
 		INSERT INTO readings SELECT 'p', 'l', 'd', 's' || n % 3, to_timestamp(n), n FROM generate_series(1, 9000) n`)

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -108,6 +109,7 @@ func TestTwoReloadsNeverAddUp(t *testing.T) {
 }
 
 func TestALockOutlastsItsLeaseAndItsWritersGiveUp(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := sqltest.New(t)
 	s := c.Session(t)

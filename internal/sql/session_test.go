@@ -18,6 +18,7 @@ import (
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/monitor"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -358,6 +359,7 @@ func TestStartupParametersAreReported(t *testing.T) {
 }
 
 func TestStatementsThatExpandAreRefused(t *testing.T) {
+	tier.Long(t)
 	s := sqltest.New(t).Session(t)
 	for _, text := range []string{
 		"SELECT " + strings.Repeat("nullif(", 60) + "1" + strings.Repeat(", 2)", 60),

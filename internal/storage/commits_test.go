@@ -11,12 +11,14 @@ import (
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
 
 // Pebble takes damage in its manifest for a torn tail, and opens an older set of tables
 // together with the newest log.
 func TestDamagedManifestNeverLosesReadingsSilently(t *testing.T) {
+	tier.Long(t)
 	const rounds, each = 4, 3000
 	intact := vfs.NewMem()
 	s := must(openOn(intact, "data"))

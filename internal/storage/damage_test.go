@@ -483,6 +483,7 @@ func TestAMissingFormatMarkerIsMadeAgain(t *testing.T) {
 }
 
 func TestADiskThatStopsReadingAtAnyMomentOfARescueCostsNothing(t *testing.T) {
+	tier.Long(t)
 	intact := threePlants(t)
 	for allowed := int64(0); ; allowed += 1 + allowed/2 {
 		disk := intact.CrashClone(vfs.CrashCloneCfg{})

@@ -17,6 +17,7 @@ import (
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rowtxn"
 	"shoal/internal/system/memory"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
@@ -87,6 +88,7 @@ func countRejected(t *testing.T, r *Range, stamp topology.Stamp, text string) (c
 }
 
 func TestOneRejectedTextForManyReadingsFitsInMemory(t *testing.T) {
+	tier.Long(t)
 	text := strings.Repeat("x", 60_000)
 	for _, shape := range [][2]int{{1, 1000}, {1000, 1}} {
 		r := newSmall(t)

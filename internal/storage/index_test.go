@@ -18,6 +18,7 @@ import (
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/system/cpu"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -120,6 +121,7 @@ func (m *model) checkClasses(t testing.TB, b scan.Batch, sensor int, at *pin, cl
 }
 
 func TestSlidingWindowsStayExactThroughFoldsAndOldStamps(t *testing.T) {
+	tier.Long(t)
 	l := &busyLine{Range: newWhole(t, vfs.NewMem()), model: newModel(), end: epoch}
 	l.report(500)
 	for range 30 {

@@ -18,6 +18,7 @@ import (
 func diesSoon(config *node.Config) { config.DeadAfter = 3 * time.Second }
 
 func TestANodeIsReadyOnlyOnceItsReplicasAreBack(t *testing.T) {
+	tier.Long(t)
 	for name, disk := range map[string]func(*nodetest.Cluster) *vfs.MemFS{
 		"copied": func(c *nodetest.Cluster) *vfs.MemFS { return c.CopyDisk(3) },
 		"empty":  func(*nodetest.Cluster) *vfs.MemFS { return vfs.NewCrashableMem() },

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 )
 
@@ -35,6 +36,7 @@ func (c scene) loseColumns(table, columns, write string) {
 }
 
 func TestANewColumnShowsNoValueOfOneThatARecoveryLost(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for name, key := range map[string]string{"of devices": ", PRIMARY KEY (plant, line, device)", "small": ", PRIMARY KEY (device)", "with no key": ""} {
 		t.Run(name, func(t *testing.T) {
@@ -61,6 +63,7 @@ func TestANewColumnShowsNoValueOfOneThatARecoveryLost(t *testing.T) {
 }
 
 func TestATableOfRowsThatLostAColumnIsNotRestoredAsOneOfReadings(t *testing.T) {
+	tier.Long(t)
 	c := start(t, 3)
 	c.run(0, "CREATE TABLE IF NOT EXISTS alike (LIKE readings INCLUDING ALL) WITH (append_only = false)")
 	c.loseColumns("alike", "note text", "INSERT INTO alike VALUES ('p', 'l', 'd', 's', '2020-01-01', 1, 'x') ON CONFLICT DO NOTHING")

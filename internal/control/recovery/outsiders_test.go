@@ -88,6 +88,7 @@ func TestALostHistoryThatRemovedTheSurvivorCannotEvictIt(t *testing.T) {
 }
 
 func TestARestoreOfEveryNodeShutsOutThoseThatJoinedLater(t *testing.T) {
+	tier.Long(t)
 	for _, recoveredMeanwhile := range []bool{false, true} {
 		t.Run(fmt.Sprint("recovered meanwhile ", recoveredMeanwhile), func(t *testing.T) {
 			c := start(t, 1)

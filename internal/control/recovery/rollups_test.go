@@ -96,6 +96,7 @@ const freeingTime = 55 * time.Second
 
 // Device a is on nodes 3 to 5, and the others on 1 to 3.
 func TestNoOtherRangeFreesTheReadingsThatARecoveryMustFreezeAgain(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for name, whileDown := range map[string]time.Duration{"while the survivor is down": freeingTime, "while the majority is gone": 0} {
 		t.Run(name, func(t *testing.T) {

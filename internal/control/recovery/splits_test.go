@@ -83,6 +83,7 @@ func (c scene) move(device string, from, to topology.NodeID) {
 
 // Node 1 is down while its range splits in three. One piece moves to nodes 4 and 5, and the others are lost with nodes 2 and 3.
 func TestACopyThatMissedASplitBringsBackThePiecesThatAreGone(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, living := range []string{"a", "m", "z"} {
 		t.Run(living, func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -75,6 +76,7 @@ func TestOneOfThreeClientsMovesARowToAnotherRange(t *testing.T) {
 }
 
 func TestRowsOfALargeCommitCanBeChangedAtOnce(t *testing.T) {
+	tier.Long(t)
 	conn := nodetest.Start(t, 3).Connect(0)
 	run(t, conn, "CREATE TABLE t (k int PRIMARY KEY, n int)", "INSERT INTO t SELECT k, 0 FROM generate_series(1, 30000) k", "UPDATE t SET n = 1 WHERE k = 30000")
 	run(t, conn, "DELETE FROM t WHERE n = 0")

@@ -69,6 +69,7 @@ func TestMigrationsOnRealNodes(t *testing.T) {
 }
 
 func TestReloadsThatRaceNeverShowMoreOrLessThanOne(t *testing.T) {
+	tier.Long(t)
 	c := nodetest.Start(t, 3)
 	reader := c.Connect(0)
 	run(t, reader, "SELECT shoal.split('p', 'l5')", "CREATE TABLE report (plant text, line text, device text, id serial, PRIMARY KEY (plant, line, device, id))")

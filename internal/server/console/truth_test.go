@@ -57,6 +57,7 @@ func TestLogOutLeavesNothingEvenIfTheNodeHangs(t *testing.T) {
 }
 
 func TestSQLBoxShowsAllThatHappened(t *testing.T) {
+	tier.Long(t)
 	step := loggedIn(t, nodetest.Start(t, 1))
 	result := func(words string) action { return holds(fmt.Sprintf(`/%s/s.test($("#sql-result").innerText)`, words)) }
 	step("a warning", runs("COMMIT"), result("WARNING.*no transaction in progress"))
@@ -82,6 +83,7 @@ func TestSQLBoxShowsAllThatHappened(t *testing.T) {
 }
 
 func TestEveryTableOfRejectedReadingsIsListed(t *testing.T) {
+	tier.Long(t)
 	cluster := nodetest.Start(t, 1)
 	if _, err := cluster.Connect(0).Exec(t.Context(),
 		`CREATE TABLE "Power" (plant text, line text, device text, meter text, at timestamptz, watts float8, PRIMARY KEY (plant, line, device, meter, at))`); err != nil {
@@ -185,6 +187,7 @@ func TestNodeThatStartsAloneDoesNotCallOthersUp(t *testing.T) {
 }
 
 func TestAReaderIsToldWhatIsNotTheirsToSee(t *testing.T) {
+	tier.Long(t)
 	cluster := nodetest.Start(t, 1)
 	for _, statement := range []string{"CREATE USER anna PASSWORD 'a long one'", "SELECT pg_sleep(0.2)", "SELECT shoal.split('south', 'l9')", "SELECT shoal.split('west', 'l1')"} {
 		must(t, cluster, statement)

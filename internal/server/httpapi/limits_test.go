@@ -13,6 +13,7 @@ import (
 	"shoal/internal/server/httpapi"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 func TestHugeTokenIsNeverQuotedWhole(t *testing.T) {
@@ -31,6 +32,7 @@ func TestHugeTokenIsNeverQuotedWhole(t *testing.T) {
 }
 
 func TestABatchOverTheLimitIsSavedInPartsOrHalvedByItsClient(t *testing.T) {
+	tier.Long(t)
 	const lines = 1000
 	cluster := nodetest.Start(t, 1)
 	var batch strings.Builder

@@ -9,6 +9,7 @@ import (
 	"testing/iotest"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 )
 
@@ -35,6 +36,7 @@ func (n *noting) Write(_ context.Context, readings []backend.Reading) ([]backend
 }
 
 func TestALongPostThatItsSenderKeepsSavesNoLineWithoutATimestamp(t *testing.T) {
+	tier.Long(t)
 	const device = "readings,plant=p,line=l,device=d "
 	const untimed, timed = device + "untimed=1\n", device + "timed=1 1\n"
 	const forbidden, missing = "readings,plant=q,line=l,device=d s=1 1\n", "power,plant=p,line=l,device=d s=1"

@@ -19,6 +19,7 @@ import (
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/version"
 )
@@ -125,6 +126,7 @@ func TestHolesAreFilledFromOtherVoters(t *testing.T) {
 }
 
 func TestOnlyAnOperatorGivesUpAHoleThatAllVotersHave(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := startOld(t, false)
 	c.stopWithHoles([3][]int{{7, 8}, {7}, {7, 9}})
@@ -144,6 +146,7 @@ const awaitsThird = "node 3, which may have the only copy"
 
 // The others may know what they lack, or only doubt that they have all.
 func TestNoAnswerLacksABlockThatOnlyASilentVoterHas(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for name, block := range map[string]int{"known": 7, "doubted": blockOfDeleted} {
 		t.Run(name, func(t *testing.T) {
@@ -169,6 +172,7 @@ func TestNoAnswerLacksABlockThatOnlyASilentVoterHas(t *testing.T) {
 }
 
 func TestAnOperatorCanGiveUpASilentVoter(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := startOld(t, true)
 	c.stopWithHoles([3][]int{})
@@ -180,6 +184,7 @@ func TestAnOperatorCanGiveUpASilentVoter(t *testing.T) {
 }
 
 func TestAClusterWhoseMajorityNeverReturnsIsRecoveredAndThenMigrated(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := startOld(t, true)
 	c.stopWithHoles([3][]int{})
@@ -192,6 +197,7 @@ func TestAClusterWhoseMajorityNeverReturnsIsRecoveredAndThenMigrated(t *testing.
 
 // Release 0.5.0 could be finalized before it had sealed all old history.
 func TestAMajorityThatIsSureOfItsHistoryMigratesAlone(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, active := range []version.Cluster{version.V5, version.V6} {
 		t.Run(fmt.Sprint(active), func(t *testing.T) {
@@ -213,6 +219,7 @@ func TestAMajorityThatIsSureOfItsHistoryMigratesAlone(t *testing.T) {
 }
 
 func TestAMigrationSurvivesPowerCutsAtEveryStep(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := startOld(t, true)
 	for _, device := range []string{"a", "b", "c", "e"} {

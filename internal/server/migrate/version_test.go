@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/version"
@@ -62,6 +63,7 @@ func awaitClosed(t *testing.T, c *nodetest.Cluster, slot int, reason string) {
 
 // So no DELETE, restore or renaming is ever carried out by the rules of an earlier release.
 func TestNoClientIsServedBelowVersion6(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.OfEarlierRelease)
 	c.Await(0, "5", versionQuery)
@@ -80,6 +82,7 @@ func TestNoClientIsServedBelowVersion6(t *testing.T) {
 }
 
 func TestANodeThatNeverReturnsDoesNotKeepTheVersionDown(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.OfEarlierRelease)
 	absent, _ := c.Node(0).Meta().View().Node(c.Node(2).ID())

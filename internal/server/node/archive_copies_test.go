@@ -124,6 +124,7 @@ func TestNoObjectIsDeletedWhileANodeThatMayHoldALostHistoryIsDown(t *testing.T) 
 // The running nodes stand for a clone that resumed at once, or for the original of one that has not run.
 // Either sees just what a cluster with no copy would.
 func TestACopyRefusesToReadHistoryThatItsOriginalHasDeletedFromTheBucket(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	a.awaitObjects(a.awaitMoved(), 1)
 	copies := []*vfs.MemFS{a.CopyDisk(0), a.CopyDisk(1), a.CopyDisk(2)}

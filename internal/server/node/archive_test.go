@@ -288,6 +288,7 @@ func TestHistoryExpiresFromTheBucketAfterAPowerCutOfAllNodes(t *testing.T) {
 }
 
 func TestACloneLetsExpireOnlyWhatItsOriginalCannotNeed(t *testing.T) {
+	tier.Long(t)
 	t.Run("with a shorter retention", func(t *testing.T) {
 		a := startArchiving(t, s3test.Always(s3test.None))
 		a.keepFor(time.Hour)

@@ -9,9 +9,11 @@ import (
 
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 )
 
 func TestOneWrongClockExpiresNoEntryOfTheAuditLog(t *testing.T) {
+	tier.Long(t)
 	c := nodetest.Start(t, 3)
 	// The others go back, so that this machine's own clock is the wrong one.
 	setBack := func() {

@@ -56,6 +56,7 @@ func loadPlants(s *sessions) {
 }
 
 func TestDamageToAnotherRangeOnEachNodeLosesNothing(t *testing.T) {
+	tier.Long(t)
 	for name, damage := range map[string]func(t *testing.T, disk vfs.FS, slot int){
 		"checkpoints": func(t *testing.T, disk vfs.FS, slot int) {
 			flipText(t, disk, "node/data/recent", "", fmt.Sprint("plant", slot))

@@ -13,6 +13,7 @@ import (
 
 	"shoal/internal/server/node"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 )
 
 // filledDisk takes no writes from fill until the node's data is gone, as if that were all it held.
@@ -59,6 +60,7 @@ func (d *filledDisk) inject(op errorfs.Op) error {
 }
 
 func TestANodeThatItsOwnDataHasFilledComesBackOnceThatFitsAndIsHeldElsewhere(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, restarted := range []bool{false, true} {
 		t.Run(fmt.Sprint("restarted=", restarted), func(t *testing.T) {

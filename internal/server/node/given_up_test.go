@@ -11,6 +11,7 @@ import (
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/objects/s3test"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -80,6 +81,7 @@ func TestAnOrdinaryWriteKeepsAsLateTheReadingsThatOnlyMemoryHas(t *testing.T) {
 }
 
 func TestHistoryThatAnEarlierReleaseGaveUpLeavesMemory(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := startAfterAnEarlierRecovery(t, 3)
 	// These follow the readings that were given up, and have a segment.
@@ -114,6 +116,7 @@ func TestHistoryThatAnEarlierReleaseGaveUpLeavesMemory(t *testing.T) {
 }
 
 func TestARepeatOfASensorsLastReadingNeedsNoBucket(t *testing.T) {
+	tier.Long(t)
 	a := startArchiving(t, s3test.Always(s3test.None))
 	a.awaitMoved()
 	a.server.SetFaults(s3test.Always(s3test.Fail))

@@ -11,9 +11,11 @@ import (
 	"shoal/internal/storage/segment"
 	"shoal/internal/system/objects"
 	"shoal/internal/system/objects/s3test"
+	"shoal/internal/tests/tier"
 )
 
 func TestAFileThatIsPutBackMendsItsObject(t *testing.T) {
+	tier.Long(t)
 	for how, spoil := range map[string]func(context.Context, objects.Store, objects.Info) error{
 		"missing": func(ctx context.Context, store objects.Store, object objects.Info) error {
 			return store.Delete(ctx, object.Name)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 )
@@ -24,6 +25,7 @@ func holdBallast(t *testing.T) int64 {
 }
 
 func TestARestoreOfRowsWaitsForMemoryThatIsFullForAWhile(t *testing.T) {
+	tier.Long(t)
 	source, dir := nodetest.Start(t, 1), t.TempDir()
 	source.Await(0, "", "CREATE TABLE IF NOT EXISTS numbers (n int PRIMARY KEY)")
 	source.Await(0, "", "INSERT INTO numbers SELECT generate_series(1, 12000) ON CONFLICT DO NOTHING")

@@ -88,6 +88,7 @@ func TestLargeRequestsDoNotAllCountOnTheSameRoom(t *testing.T) {
 }
 
 func TestADiskIsFullOnceItHasNoRoomToSaveTheRecentReadings(t *testing.T) {
+	tier.Long(t)
 	s := startSessions(t, 1)
 	// A twentieth is always kept free, and this disk never says that it has less.
 	s.SetFreeDisk(0, 1<<30/20+1<<20)
@@ -100,6 +101,7 @@ func TestADiskIsFullOnceItHasNoRoomToSaveTheRecentReadings(t *testing.T) {
 }
 
 func TestANodeOffersNewReplicasNoRoomThatItsRecentReadingsNeed(t *testing.T) {
+	tier.Long(t)
 	s := startSessions(t, 1)
 	// New replicas leave a tenth free.
 	s.SetFreeDisk(0, 1<<30/10+1<<19)

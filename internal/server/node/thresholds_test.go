@@ -10,9 +10,11 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 func TestThresholdsOverSealedHistoryGiveWhatEveryReadingWould(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 1, nodetest.SealSoon)
 	conn := c.Connect(0)

@@ -10,9 +10,11 @@ import (
 	"shoal/internal/control/meta"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/durable"
+	"shoal/internal/tests/tier"
 )
 
 func TestACopyFromBeforeJoiningIsReadyOnlyOnceItsReplicasAreBack(t *testing.T) {
+	tier.Long(t)
 	c := nodetest.Start(t, 3)
 	if _, err := c.Connect(0).Exec(t.Context(), "SELECT shoal.split('p', 'l' || n, 'd') FROM generate_series(1, 8) n"); err != nil {
 		t.Fatal(err)

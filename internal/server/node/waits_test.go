@@ -14,6 +14,7 @@ import (
 
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/topology"
 )
@@ -98,6 +99,7 @@ func TestARebootedMajorityWaitsAndSaysForWhomUntilItIsVouchedFor(t *testing.T) {
 }
 
 func TestANodeWithNoPartInAWaitHearsOfIt(t *testing.T) {
+	tier.Long(t)
 	c := startWithAnOrder(t, 3)
 	c.Await(0, "", "ALTER SYSTEM SET shoal.balancing = off")
 	other := c.Add()
@@ -115,6 +117,7 @@ func TestABareMajorityServesUnaidedIfOnlyItsProcessesRestarted(t *testing.T) {
 }
 
 func TestABareMajorityWithTrustedAnchorsServesUnaidedAfterAPowerCut(t *testing.T) {
+	tier.Long(t)
 	var configs []*node.Config
 	c := startWithAnOrder(t, 3, func(config *node.Config) {
 		config.AnchorDir, config.TrustAnchor, configs = "anchors", true, append(configs, config)
@@ -133,6 +136,7 @@ func TestABareMajorityWithTrustedAnchorsServesUnaidedAfterAPowerCut(t *testing.T
 }
 
 func TestAVolumeThatIsRolledBackUnderLivingMemoryEndsTheLife(t *testing.T) {
+	tier.Long(t)
 	c := startWithAnOrder(t, 3)
 	c.Kill(2)
 	old := c.CopyDisk(1)
@@ -146,6 +150,7 @@ func TestAVolumeThatIsRolledBackUnderLivingMemoryEndsTheLife(t *testing.T) {
 }
 
 func TestASilentMachineIsDemotedUntilItReturnsAndOneThatRefusesIsNot(t *testing.T) {
+	tier.Long(t)
 	const deadAfter = 2 * time.Second
 	c := startWithAnOrder(t, 3, func(config *node.Config) { config.DeadAfter = deadAfter })
 	awaitMembers := func(voters string, keepers ...topology.NodeID) {

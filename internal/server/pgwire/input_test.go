@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 func liveHeap() int64 {
@@ -19,6 +20,7 @@ func liveHeap() int64 {
 }
 
 func TestIdleConnectionKeepsNoLargeMessage(t *testing.T) {
+	tier.Long(t)
 	const size, connections = 8 << 20, 10
 	cluster, large := nodetest.Start(t, 1), strings.Repeat("x", size)
 	stream := func(messages ...pgproto3.FrontendMessage) (bytes []byte) {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 const (
@@ -120,7 +121,11 @@ func TestAnswersMatchPostgres(t *testing.T) {
 	if !exploring() {
 		written = writtenQueries(t)
 	}
-	queries := slices.Concat(written, randomQueries(*seed, *count), wideQueries(*seed, *count/4), queriesWithCopies(*seed, *count/20))
+	n := *count
+	if !*record {
+		n = tier.Seeds(n)
+	}
+	queries := slices.Concat(written, randomQueries(*seed, n), wideQueries(*seed, n/4), queriesWithCopies(*seed, n/20))
 	data := newFleet(*seed, deviceNames, *dense)
 	data.addWideData(*seed)
 	var right oracle

@@ -20,6 +20,7 @@ import (
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/system/memory"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -414,6 +415,7 @@ func TestShortcutsKeepAnswers(t *testing.T) {
 }
 
 func TestTimeExpressionsFollowClockChanges(t *testing.T) {
+	tier.Long(t)
 	s := sqltest.New(t).Session(t)
 	s.Must(`INSERT INTO readings SELECT 'p', 'l', 'd', 's', t, 1 FROM generate_series(timestamptz '2023-01-20Z', '2023-11-10Z', '23 minutes') t`)
 	for _, zone := range []string{"UTC", "Europe/Berlin", "Australia/Lord_Howe", "America/Havana"} {

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"shoal/internal/tests/tier"
 )
 
 var queries = flag.Int("queries", 600, "how many random queries to check")
@@ -156,7 +158,7 @@ func expand(text string, rules map[string][]string, random *rand.Rand) string {
 func TestRulesKeepAnswers(t *testing.T) {
 	for seed, cut := range []bool{false, true} {
 		s, random, rules := fleet(t, cut), rand.New(rand.NewPCG(uint64(seed), 0)), grammar()
-		for range *queries / 2 {
+		for range tier.Seeds(*queries / 2) {
 			checkAnswer(t, s, expand("<query>", rules, random))
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 )
 
@@ -226,7 +227,7 @@ func randomQuery(random *rand.Rand, device keys.Key, all []reading) Query {
 
 func TestAnswersDoNotDependOnHowReadingsAreDealtToSegments(t *testing.T) {
 	summarized := 0
-	for seed := range uint64(25) {
+	for seed := range tier.Seeds[uint64](25) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		source, files := newFiles()
 		parts := make([]Part, 1+random.IntN(12))

@@ -101,6 +101,7 @@ func TestABucket(t *testing.T) {
 		behavesAsAMap(t, mustOpen(t, s3test.Address+"/some/prefix/", server.Env), 150)
 	})
 	t.Run("OutlastsStalls", func(t *testing.T) {
+		tier.Long(t)
 		store, data := mustOpen(t, s3test.Address+"/stalls", server.Env), bytes.Repeat([]byte("0123456789"), 100_000)
 		store.(*bucket).stall = time.Second
 		script := []s3test.Fault{s3test.Stall, s3test.None, s3test.StallReply}

@@ -79,6 +79,7 @@ func TestReopenedClusterKeepsItsSizeAndZones(t *testing.T) {
 }
 
 func TestReopenedClusterListsADrainedNodeByItsID(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	dir := t.TempDir()
 	c := startCluster(t, dir, 4)

@@ -9,9 +9,12 @@ import (
 	"testing"
 
 	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/tests/tier"
 )
 
 func TestAFullNodeRefusesNewSensorsKeepsTheKnownAndStartsAgain(t *testing.T) {
+	tier.Long(t)
 	const perPost, mostPosts = 2000, 2000
 	dir := t.TempDir()
 	c := runLocal(t, dir, "--nodes", "1", "--memory-per-node", "256MiB")
@@ -57,6 +60,7 @@ func TestAFullNodeRefusesNewSensorsKeepsTheKnownAndStartsAgain(t *testing.T) {
 }
 
 func TestABackfillThatGoesEverFurtherBackIsRefusedOnceMemoryIsFull(t *testing.T) {
+	tier.Long(t)
 	const sensors, mostLoads = 20_000, 30
 	c := runLocal(t, t.TempDir(), "--nodes", "1", "--memory-per-node", "256MiB")
 	s := c.connect(t, 0)

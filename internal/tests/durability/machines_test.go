@@ -38,6 +38,7 @@ func startWithHistory(t *testing.T, nodes int) (_ *nodetest.Cluster, count strin
 }
 
 func TestEveryMachineOfALoadedClusterIsReplacedByReadinessAlone(t *testing.T) {
+	tier.Long(t)
 	for _, nodes := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()
@@ -87,6 +88,7 @@ func keepWriting(ctx context.Context, address *atomic.Pointer[string]) (count in
 }
 
 func TestHistorySurvivesWithAMajorityOfItsVotersAfterMovesAndMerges(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c, count := startWithHistory(t, 3)
 	for range 3 {

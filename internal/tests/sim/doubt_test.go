@@ -75,6 +75,7 @@ func (d doubt) lose(device int) (heal func()) {
 
 // The loss falls on each step of the commit in turn. The audit checks that it took effect in both ranges or in none.
 func TestRowsOfACommitInDoubtCanBeReadInARangeThatHasItsMajority(t *testing.T) {
+	tier.Long(t)
 	for _, devices := range [][2]int{{1, 5}, {5, 1}} {
 		for _, withCoordinator := range []bool{false, true} {
 			lost, healthy := devices[0], devices[1]

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -102,6 +103,7 @@ func TestAHubWithAnOldCatalogStillEndsAWrongGuess(t *testing.T) {
 }
 
 func TestALostMajorityMultipliesNoMessages(t *testing.T) {
+	tier.Long(t)
 	const quietNodes, interval, outage = 10, time.Millisecond, 4 * time.Second
 	for _, lost := range [][]topology.NodeID{{2, 3}, {1, 2}, {1, 2, 3}} {
 		t.Run(fmt.Sprint(lost), func(t *testing.T) {

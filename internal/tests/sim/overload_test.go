@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"shoal/internal/replication/replica"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -29,6 +30,7 @@ func (s *scene) slowScans() (capacity int, undo func()) {
 }
 
 func TestManyGatewaysCannotBuryARangesHolders(t *testing.T) {
+	tier.Long(t)
 	const gateways, length = 12, 2 * time.Second
 	stage(t, 3+gateways, func(s *scene) {
 		capacity, undo := s.slowScans()

@@ -85,6 +85,7 @@ func (c *crowd) slowest(during func()) (longest time.Duration) {
 }
 
 func TestReadReplicasOutliveAnyFeederWithoutASnapshot(t *testing.T) {
+	tier.Long(t)
 	faults := map[string]func(*crowd, *node){
 		"dies":      func(c *crowd, n *node) { c.crash(n, false) },
 		"is killed": func(c *crowd, n *node) { c.crash(n, true) },

@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -39,6 +40,7 @@ func TestAClientsPauseIsNotTakenForARangesTrouble(t *testing.T) {
 }
 
 func TestAHubThatHearsNoReplicaPassesAWriteOn(t *testing.T) {
+	tier.Long(t)
 	for length := 50 * time.Millisecond; length <= 500*time.Millisecond; length += 25 * time.Millisecond {
 		stage(t, firstQuiet, func(s *scene) {
 			s.useHubs()

@@ -65,6 +65,7 @@ func TestARestoreAdoptsSegmentsThroughAPowerCutAndTheNextBackupSharesThem(t *tes
 }
 
 func TestATableThatIsHalfRestoredTakesNoWritesUntilItIsEmptied(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	dir, _, _ := backUpHistory(t)
 	c := nodetest.Start(t, 1)
@@ -84,6 +85,7 @@ func TestATableThatIsHalfRestoredTakesNoWritesUntilItIsEmptied(t *testing.T) {
 }
 
 func TestManyLinesShareParts(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	source := nodetest.Start(t, 1, nodetest.SealSoon)
 	connection := source.Connect(0)

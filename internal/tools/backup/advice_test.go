@@ -6,11 +6,13 @@ import (
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 )
 
 func TestTheAdviceOfARefusedRestoreLeavesViewsOnTheRestoredData(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const rollup = "CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS SELECT device, time_bucket('1 day', ts), sum(value) FROM readings GROUP BY 1, 2; "
 	statements := regexp.MustCompile(`TRUNCATE [^,]+|CREATE OR REPLACE VIEW .*;`)

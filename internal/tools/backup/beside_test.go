@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/sqlstate"
@@ -39,6 +40,7 @@ func interruptedBy(t *testing.T, c *nodetest.Cluster, work func() error, texts .
 }
 
 func TestAnEmptiedTableTakesNoWriteBetweenItsLockAndItsRestore(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 1)
 	connection := c.Connect(0)
@@ -58,6 +60,7 @@ func TestAnEmptiedTableTakesNoWriteBetweenItsLockAndItsRestore(t *testing.T) {
 }
 
 func TestABackupsUsersAreThoseOfItsSnapshot(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const change = "DROP USER contractor; INSERT INTO recipes VALUES ('secret')"
 	for before, want := range map[string]string{"BEGIN ISOLATION": "0 1", "shoal.definitions": "1 0"} {
@@ -81,6 +84,7 @@ func TestABackupsUsersAreThoseOfItsSnapshot(t *testing.T) {
 }
 
 func TestARestoreUndoesNoChangeToAView(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	c := nodetest.Start(t, 1)
 	connection := c.Connect(0)

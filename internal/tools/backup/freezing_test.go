@@ -44,6 +44,7 @@ func (f *forgottenSteps) WriteReadings(ctx context.Context, states []backend.Rea
 }
 
 func TestFrozenBucketsEqualTheirReadingsThroughForgottenStepsRestoresAndPowerCuts(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for seed := range uint64(tier.Seeds(*schemas)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { checkFreezing(t, rand.New(rand.NewPCG(seed, 1))) })

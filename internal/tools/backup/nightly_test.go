@@ -17,11 +17,13 @@ import (
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/objects"
 	"shoal/internal/system/objects/s3test"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 )
 
 func TestNightlyBackupsToABucketThatFailsShareWhatIsUnchanged(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	// A seal between two nights would store its readings once more.
 	t.Run("sealed", func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 )
@@ -195,6 +196,7 @@ func TestABackupThatSucceedsHoldsItsWholeSnapshot(t *testing.T) {
 }
 
 func TestRowsThatAddedColumnsTookPastTheLimitAreRestored(t *testing.T) {
+	tier.Long(t)
 	source := nodetest.Start(t, 1)
 	original := source.Connect(0)
 	mustRun(t, original, "CREATE TABLE manuals (id int PRIMARY KEY, body text)", "INSERT INTO manuals VALUES (1, repeat('x', 1048500))",

@@ -98,6 +98,7 @@ func misreadings(t *testing.T, options ...parquet.WriterOption) (ofDictionary, o
 }
 
 func TestADamagedDictionaryOrAShortColumnIsRefused(t *testing.T) {
+	tier.Long(t)
 	ofDictionary, ofData := misreadings(t)
 	if ofDictionary != nil {
 		t.Errorf("a damaged dictionary gave %q", ofDictionary[0])

@@ -51,6 +51,7 @@ func TestMachinesOfUnevenSpeedComeToRestUnderQuickLeaders(t *testing.T) {
 }
 
 func TestAZoneThatReturnsToBusyMachinesIsRefilledGently(t *testing.T) {
+	tier.Long(t)
 	s, traffic := New(Config{Seed: 1, Nodes: hostedNodes, Zones: 3, Keepers: 5, Fleet: fleet, Trace: tracer(t)}), onCrowdedHosts(1)
 	s.CutLines()
 	s.Run(3*time.Minute, traffic)

@@ -16,6 +16,7 @@ import (
 
 // The keepers' machines are left out of the pool, which makes its cells uneven.
 func TestMovesStopBesideTheKeepers(t *testing.T) {
+	tier.Long(t)
 	for _, nodes := range []int{18, 19, 22, 27} {
 		for _, zones := range []int{1, 3} {
 			for _, lines := range []int{5, 12, 30, 45} {
@@ -102,6 +103,7 @@ func TestALossMovesLittleMoreThanWhatWasLost(t *testing.T) {
 }
 
 func TestLoadThatWandersMovesOnlyWithinTheBudget(t *testing.T) {
+	tier.Long(t)
 	taken := map[topology.NodeID]int{}
 	s := warmedUp(Config{Seed: 12, Nodes: 12, Fleet: fleet, Trace: func(_ time.Duration, step policy.Step) {
 		if step.Claim != nil && step.Claim.Purpose == policy.ForLoad && !step.Claim.Piece {

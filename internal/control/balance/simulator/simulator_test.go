@@ -89,7 +89,7 @@ func TestHotSpotIsSpreadWithinFiveSeconds(t *testing.T) {
 			s := warmedUp(Config{Seed: 1, Nodes: 12, Fleet: fleet, Trace: tracer(t)}, shape.traffic(3))
 			s.Age(shape.history)
 			worst := 0.0
-			for jump := range 5 {
+			for jump := range tier.Seeds(5) {
 				traffic := shape.traffic(20 + 17*jump)
 				s.Run(5*time.Second, traffic)
 				worst = max(worst, s.Imbalance())
@@ -134,6 +134,7 @@ func TestRangesDoNotPileUp(t *testing.T) {
 }
 
 func TestSteadyAndFlappingTrafficMoveNothing(t *testing.T) {
+	tier.Long(t)
 	here, there := hotSpot(3, 0.7, 100), hotSpot(90, 0.7, 100)
 	steady := warmedUp(Config{Seed: 3, Nodes: 12, Fleet: fleet, Trace: tracer(t)}, here)
 	steady.Run(10*time.Minute, here)
@@ -194,6 +195,7 @@ func spreadAndRepair(t *testing.T, nodes int) {
 }
 
 func TestLargeClusterKeepsFewPeersAndSettles(t *testing.T) {
+	tier.Long(t)
 	const nodes = 96
 	large := fleet
 	large.Lines, large.BytesPerSensor = 1200, 0
@@ -279,6 +281,7 @@ func TestPoolFollowsSizeAndLoad(t *testing.T) {
 }
 
 func TestVotersLeaveAMachineThatOthersKeepBusy(t *testing.T) {
+	tier.Long(t)
 	s := warmedUp(Config{Seed: 9, Nodes: 12, Fleet: fleet, Trace: tracer(t)}, background())
 	traffic := background()
 	traffic.Neighbours = map[topology.NodeID]float64{4: 900}
