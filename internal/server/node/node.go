@@ -99,12 +99,14 @@ type Node struct {
 	httpServer   *httpapi.Server
 
 	// rebuilt says that the node has, in this run, had every replica that it should. Only a survey sets it.
-	rebuilt  atomic.Bool
-	surveys  surveys
-	paused   pauseWatch
-	absences absences
-	advice   advice
-	syncs    longestSync
+	rebuilt atomic.Bool
+	surveys surveys
+	// heldAtStart describes the replicas that the node found in its folder.
+	heldAtStart []*topology.Range
+	paused      pauseWatch
+	absences    absences
+	advice      advice
+	syncs       longestSync
 	// metaLeadership is signalled when this node comes to lead the meta range.
 	metaLeadership chan struct{}
 	// healthy ends when the node fails or begins to stop.

@@ -82,7 +82,7 @@ func (n *Node) surveyRebuilt(ctx context.Context) error {
 		return err
 	}
 	for _, r := range ranges {
-		if n.isAwaitedBy(r.Range) || n.isDueToJoin(view, r) || slices.ContainsFunc(r.Range.Replicas, func(m topology.Replica) bool {
+		if n.isAwaitedBy(r.Range) || n.isDueToJoin(view, r) || n.hasLeftShort(r) || slices.ContainsFunc(r.Range.Replicas, func(m topology.Replica) bool {
 			return m.Role.Votes() && (displaced(m.Node) || m.Node == n.ID() && balance.Lacks(status, r.Range))
 		}) {
 			return fmt.Errorf("%w: range %d (%v) has yet to be rebuilt", errCatchingUp, r.Range.ID, r.Range.Span)
@@ -133,6 +133,27 @@ func (n *Node) isDueToJoin(view *meta.View, r backend.RangeStatus) bool {
 			other, _ := view.Node(m.Node)
 			return other.Machine == own.Machine
 		})
+}
+
+// hasLeftShort reports whether a range has dropped this node while it was away, and its replacement has yet to vote.
+// The next machine to go could take the range's majority.
+func (n *Node) hasLeftShort(r backend.RangeStatus) bool {
+	voters := len(slices.DeleteFunc(slices.Clone(r.Range.Replicas), func(m topology.Replica) bool { return m.Role != topology.Voter }))
+	if _, listed := r.Range.ReplicaOn(n.ID()); listed || r.Leader == 0 || voters >= backend.WantedVoters || voters == len(r.Range.Replicas) {
+		return false
+	}
+	return slices.ContainsFunc(n.heldAtStart, func(held *topology.Range) bool {
+		return held.ID == r.Range.ID || held.Span.Overlaps(r.Range.Span)
+	})
+}
+
+// noteHeld runs before the replicas can hear that they were removed.
+func (n *Node) noteHeld(ctx context.Context) error {
+	status, err := n.host.Status(ctx)
+	for _, r := range status.Ranges {
+		n.heldAtStart = append(n.heldAtStart, r.Range)
+	}
+	return err
 }
 
 // awaitEntries gives this node's voters a moment to apply the entries that a survey found applied elsewhere.

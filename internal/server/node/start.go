@@ -65,6 +65,9 @@ func (n *Node) start(ctx context.Context) error {
 	if err := n.startReplicas(); err != nil {
 		return err
 	}
+	if err := n.noteHeld(ctx); err != nil {
+		return err
+	}
 	meter := new(rangeload.Meter)
 	if err := n.startReadReplicas(meter); err != nil {
 		return err

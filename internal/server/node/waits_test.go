@@ -14,6 +14,7 @@ import (
 
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/system/fault"
 	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/topology"
@@ -183,4 +184,27 @@ func TestASilentMachineIsDemotedUntilItReturnsAndOneThatRefusesIsNot(t *testing.
 	// Ready means that the next machine may go.
 	c.Crash(0)
 	c.Await(2, "2", countOrders)
+}
+
+func TestADemotedNodeIsNotReadyUntilItsReplacementVotes(t *testing.T) {
+	tier.Long(t)
+	c := startWithAnOrder(t, 3, func(config *node.Config) { config.DeadAfter = 2 * time.Second })
+	c.Await(0, "", "ALTER SYSTEM SET shoal.balancing = off")
+	spare := c.Add()
+	c.Await(spare, "1", countOrders)
+	// The copy takes longer than the reboot.
+	c.SetFaults(spare, fault.Plan{SyncDelayMillis: 3000})
+	c.Crash(2)
+	end := c.Silence(2)
+	c.Await(0, "true", "SELECT (bool_and(NOT 3 = ANY(voters)) AND bool_or(learners = '{4}'))::text FROM shoal.ranges")
+	end()
+	c.Restart(2)
+	healed := time.AfterFunc(8*time.Second, func() { c.SetFaults(spare, fault.Plan{}) })
+	defer healed.Stop()
+	c.Eventually(c.Node(2).Ready)
+	var fewest int
+	if err := c.Connect(0).QueryRow(t.Context(), "SELECT min(cardinality(voters)) FROM shoal.ranges").Scan(&fewest); err != nil || fewest < 3 {
+		t.Errorf("the next machine may go, though a range has %d voters (%v)", fewest, err)
+	}
+	c.SetFaults(spare, fault.Plan{})
 }
