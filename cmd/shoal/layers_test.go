@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -51,5 +52,30 @@ func TestPackagesImportOnlyDownwards(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// A harness that shared code with the store could share its mistakes too.
+func TestTheHarnessImportsNothingOfTheStore(t *testing.T) {
+	const root, harness = "../../internal", "tools/torture"
+	clients := []string{"tools/bench/client", "tools/client/trust"}
+	// What they import is held to the same rule.
+	for _, top := range append(clients, harness) {
+		err := fs.WalkDir(os.DirFS(root), top, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || !entry.IsDir() {
+				return err
+			}
+			found, err := build.ImportDir(filepath.Join(root, path), 0)
+			for _, imported := range found.Imports {
+				name, ours := strings.CutPrefix(imported, "shoal/internal/")
+				if ours && !slices.Contains(clients, name) && !strings.HasPrefix(name+"/", harness+"/") {
+					t.Errorf("%s imports %s, which the harness may not use", path, name)
+				}
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
 }

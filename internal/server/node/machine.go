@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -68,11 +67,6 @@ func (n *Node) attachMemory(path string) (_ []byte, identity wal.FileIdentity, _
 	// A node that has stopped may still be called.
 	n.closers = append(n.closers, shared.Detach)
 	return shared.Bytes()[:MachineBytes], identity, nil
-}
-
-// LoseMemory does to the shared memory of a stopped node what a reboot would. It is for fault tests.
-func LoseMemory(dir string) error {
-	return errors.Join(shm.Remove(shm.Root, dir), shm.Remove(shm.Root, filepath.Join(dir, siteName)))
 }
 
 // name implements segments.Config.Site.

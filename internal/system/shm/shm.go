@@ -52,15 +52,6 @@ func Open(root, folder string) (*Segment, error) {
 	return s, nil
 }
 
-// Remove deletes the segment of a folder, unless it is in use.
-func Remove(root, folder string) error {
-	s, err := Open(root, folder)
-	if err != nil {
-		return err
-	}
-	return errors.Join(os.Remove(s.file.Name()), s.Close())
-}
-
 // A folder whose escaped path is too long for a name has a hash of it for one. No escaped path has hashPrefix.
 // A link with linkSuffix leads from there to the folder.
 const hashPrefix, linkSuffix = "#", ".folder"

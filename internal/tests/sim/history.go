@@ -1,11 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
+	judge "shoal/internal/tools/torture/record"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
@@ -83,40 +84,41 @@ func (r *record) begin(now time.Duration, writes ...object) *operation {
 
 // check returns an error unless the record is strictly serializable. final is a
 // read of every object whole, begun after all else. Lists only grow, so it gives
-// the order of each object's writes, and the check is a search for a cycle among
-// the orders that the record implies. It uses no stamps.
+// the order of each object's writes. It uses no stamps.
 func (r *record) check(final *operation) error {
-	g := precedence{record: r, next: make([][]int, len(r.operations)+r.moments+1)}
-	orders := map[object][]int{}
+	events := make([]*judge.Event, len(r.operations))
+	for i, op := range r.operations {
+		events[i] = &judge.Event{Name: op, IsRead: op.writes == nil, Sent: time.Duration(op.began), Replied: cmp.Or(time.Duration(op.ended), judge.Never)}
+	}
+	orders, writes := map[object][]int{}, map[object][]*judge.Event{}
 	for _, whole := range final.found {
 		orders[whole.object] = whole.ids
 		if err := r.checkOrder(whole); err != nil {
 			return err
 		}
-		for i := 1; i < len(whole.ids); i++ {
-			g.add(whole.ids[i-1], whole.ids[i])
+		list := make([]*judge.Event, len(whole.ids))
+		for i, id := range whole.ids {
+			list[i] = events[id]
 		}
+		judge.InOrder(list)
+		writes[whole.object] = list
 	}
 	for _, op := range r.operations {
 		if err := op.checkFate(orders); err != nil {
 			return err
 		}
 		for _, seen := range op.found {
-			order := orders[seen.object]
-			length, ok := seen.lengthIn(order)
+			length, ok := seen.lengthIn(orders[seen.object])
 			if !ok {
-				return fmt.Errorf("%v found %v in %v, whose writes were %v", op, seen.ids, seen.object, order)
+				return fmt.Errorf("%v found %v in %v, whose writes were %v", op, seen.ids, seen.object, orders[seen.object])
 			}
-			if length > 0 {
-				g.add(order[length-1], op.id)
-			}
-			if length < len(order) {
-				g.add(op.id, order[length])
-			}
+			events[op.id].Saw(writes[seen.object], length)
 		}
 	}
-	g.addRealTime()
-	return g.checkAcyclic()
+	if found := judge.CheckOrder(events); len(found) > 0 {
+		return fmt.Errorf("no serial order fits (%s), since %s", found[0].Kind, found[0].Detail)
+	}
+	return nil
 }
 
 // checkOrder checks that a list holds only writes to its object, and none twice.
@@ -197,57 +199,4 @@ func (r *record) checkStamps(final *operation, isLost func(device int, at topolo
 		}
 	}
 	return err
-}
-
-// precedence is a graph of what must come before what. Its first vertices are the
-// operations, and the rest are the moments.
-type precedence struct {
-	*record
-	next [][]int
-}
-
-func (g *precedence) add(before, after int) { g.next[before] = append(g.next[before], after) }
-
-func (g *precedence) addRealTime() {
-	first := len(g.operations)
-	for moment := range g.moments {
-		g.add(first+moment, first+moment+1)
-	}
-	for _, op := range g.operations {
-		g.add(first+op.began, op.id)
-		if op.ended != 0 {
-			g.add(op.id, first+op.ended)
-		}
-	}
-}
-
-func (g *precedence) checkAcyclic() error {
-	var path []int
-	onPath, cleared := make([]bool, len(g.next)), make([]bool, len(g.next))
-	var reachesCycle func(vertex int) bool
-	reachesCycle = func(vertex int) bool {
-		if onPath[vertex] {
-			path = path[slices.Index(path, vertex):]
-			return true
-		}
-		if cleared[vertex] {
-			return false
-		}
-		path, onPath[vertex] = append(path, vertex), true
-		if slices.ContainsFunc(g.next[vertex], reachesCycle) {
-			return true
-		}
-		path, onPath[vertex], cleared[vertex] = path[:len(path)-1], false, true
-		return false
-	}
-	if !reachesCycle(len(g.operations)) {
-		return nil
-	}
-	var names []string
-	for _, vertex := range path {
-		if vertex < len(g.operations) {
-			names = append(names, g.operations[vertex].String())
-		}
-	}
-	return fmt.Errorf("no serial order fits, since each of these must come before the next, and the last before the first: %s", strings.Join(names, ", "))
 }

@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/tools/bench"
 	"shoal/internal/tools/bench/client"
+	operator "shoal/internal/tools/client"
 	"shoal/internal/tools/local"
 )
 
@@ -29,7 +30,7 @@ func addStoreFlags(command *cobra.Command) *storeFlags {
 func (o *storeFlags) given() bool { return o.dir != "" || len(o.urls) > 0 }
 
 func (o *storeFlags) nodes(ctx context.Context) (client.Target, []bench.Process, error) {
-	target := client.Target{Token: o.token, CAFile: o.caFile}
+	target := client.Target{Token: o.token, CAFile: o.caFile, SettlePassword: operator.SettlePassword}
 	switch {
 	case o.dir != "":
 		manifest, err := local.ReadManifest(o.dir)
@@ -37,6 +38,7 @@ func (o *storeFlags) nodes(ctx context.Context) (client.Target, []bench.Process,
 			return target, nil, err
 		}
 		target, processes := bench.TargetOf(bench.Running(manifest))
+		target.SettlePassword = operator.SettlePassword
 		return target, processes, nil
 	case o.token == "":
 		return target, nil, errors.New("--url needs --token, with which the gateways write")

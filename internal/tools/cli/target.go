@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"shoal/internal/tools/client"
+	"shoal/internal/tools/client/trust"
 	"shoal/internal/tools/local"
 )
 
@@ -35,7 +36,7 @@ func (t *targetFlags) target() (client.Target, error) {
 		}
 		var target client.Target
 		for _, url := range t.urls {
-			target = append(target, client.WithCA(url, t.caFile))
+			target = append(target, trust.WithCA(url, t.caFile))
 		}
 		return target, nil
 	}

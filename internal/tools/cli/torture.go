@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"shoal/internal/tools/torture"
+	"shoal/internal/tools/torture/mix"
 )
 
 func newTortureCommand() *cobra.Command {
@@ -56,6 +57,48 @@ func newTortureCommand() *cobra.Command {
 	flags.IntVar(&config.BasePort, "base-port", 0, "the first of the cluster's ports (default: free ones)")
 	for _, own := range []string{"scenario", "nodes", "seed", "base-port", "bucket"} {
 		command.MarkFlagsMutuallyExclusive("cluster", "url", own)
+	}
+	command.AddCommand(newMixCommand())
+	return command
+}
+
+func newMixCommand() *cobra.Command {
+	var config mix.Config
+	command := &cobra.Command{
+		Use:    "mix",
+		Hidden: true,
+		Short:  "Run a chosen mix of loads and faults, and judge the record",
+		Long:   "Is for those who change Shoal: see docs/internals/harness.md. It destroys the cluster's data.",
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if config.Output = command.OutOrStdout(); config.New.Program == "" {
+				if config.New.Program, err = os.Executable(); err != nil {
+					return err
+				}
+			}
+			return mix.Run(command.Context(), config)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.New.Dir, "dir", "", "a new `folder` for a new cluster")
+	flags.StringVar(&config.New.Program, "program", "", "the `program` that it runs (default: this one)")
+	flags.IntVar(&config.New.Nodes, "nodes", 5, "its size")
+	flags.IntVar(&config.New.BasePort, "base-port", 11000, "the first of its ports (0 picks free ones)")
+	flags.BoolVar(&config.Disks, "disks", false, "give each of its nodes an ext4 image, as the fault powercut needs")
+	flags.StringVar(&config.Cluster, "cluster", "", "the `folder` of a local cluster that already runs, in place of a new one")
+	flags.StringVar(&config.Faults, "faults", "none", "all, none, or some of "+strings.Join(mix.Faults(), ","))
+	flags.StringVar(&config.Work, "work", "none", "further loads: all, none, or some of "+strings.Join(mix.Loads(), ","))
+	flags.DurationVar(&config.Duration, "duration", time.Minute, "length of the load; extended until each fault has had a turn")
+	flags.Uint64Var(&config.Seed, "seed", 1, "the seed of the loads and the faults")
+	flags.IntVar(&config.QPS, "qps", 600, "queries a second, over all nodes")
+	flags.BoolVar(&config.Starved, "starved", false, "the nodes lack CPU: judge answers, crashes and recovery, and only count missed deadlines")
+	flags.StringVar(&config.Lead, "lead", "", "shoal.lead, such as 0ms (default: it is left alone)")
+	flags.DurationVar(&config.Retention, "retention", 15*time.Minute, "the retention of the table of the load expiry")
+	flags.StringVar(&config.BenchFlags, "bench", "--scale 0.025", "further `flags` of shoal bench, for the load bench")
+	flags.StringVar(&config.UpgradeTo, "upgrade-to", "", "the `program` of the next release, for the fault release")
+	command.MarkFlagsOneRequired("cluster", "dir")
+	for _, own := range []string{"dir", "program", "nodes", "base-port", "disks"} {
+		command.MarkFlagsMutuallyExclusive("cluster", own)
 	}
 	return command
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/system/wait"
+	"shoal/internal/tools/client/trust"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -93,12 +94,12 @@ func connect(ctx context.Context, url string) (*pgx.Conn, error) {
 	}
 	config.RuntimeParams["statement_timeout"], config.RuntimeParams["idle_in_transaction_session_timeout"] = "0", "0"
 	config.RuntimeParams["search_path"] = "public"
-	Secure(&config.Config, url)
+	trust.Secure(&config.Config, url)
 	if err := SettlePassword(ctx, &config.Config); err != nil {
-		return nil, ExplainTLS(err)
+		return nil, trust.ExplainTLS(err)
 	}
 	connection, err := pgx.ConnectConfig(ctx, config)
-	return connection, ExplainTLS(err)
+	return connection, trust.ExplainTLS(err)
 }
 
 func isPassing(err error) bool {

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"shoal/internal/network/pki"
+	"shoal/internal/tools/client/trust"
 )
 
 // pretend is a server that asks for the password in a given way, over TLS if it has a certificate.
@@ -99,12 +100,12 @@ func TestTLSIsVerifiedOffLoopback(t *testing.T) {
 		{"postgres://admin@127.0.0.2/shoal", ca, nil, false},
 	} {
 		address, _ := pretend(t, test.certificate, &pgproto3.AuthenticationCleartextPassword{})
-		url := WithCA(test.url, test.ca)
+		url := trust.WithCA(test.url, test.ca)
 		config, err := pgx.ParseConfig(url)
 		if err != nil {
 			t.Fatal(err)
 		}
-		Secure(&config.Config, url)
+		trust.Secure(&config.Config, url)
 		// Every name leads to the server above.
 		config.LookupFunc = func(context.Context, string) ([]string, error) { return []string{address}, nil }
 		_, err = pgx.ConnectConfig(t.Context(), config)
@@ -142,7 +143,7 @@ func TestOnlyAChoiceTurnsVerificationOff(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		Secure(&config.Config, test.address)
+		trust.Secure(&config.Config, test.address)
 		if verified := config.TLSConfig != nil && !config.TLSConfig.InsecureSkipVerify && len(config.Fallbacks) == 0; verified != test.verified {
 			t.Errorf("%+v: verified is %v", test, verified)
 		}

@@ -166,39 +166,6 @@ func (c *Cluster) launch(index int, argv []string) error {
 	return nil
 }
 
-// Signal sends a signal to the node at index.
-func (c *Cluster) Signal(index int, signal os.Signal) error {
-	_, p := c.node(index)
-	return p.handle.Signal(signal)
-}
-
-// Exited returns a channel that is closed once the newest process of the node at index
-// has ended.
-func (c *Cluster) Exited(index int) <-chan struct{} {
-	_, p := c.node(index)
-	return p.exited
-}
-
-// Restart runs the argv of the node at index, which must have exited. AwaitReady tells
-// when it serves.
-func (c *Cluster) Restart(index int) error {
-	node, p := c.node(index)
-	select {
-	case <-p.exited:
-		return c.launch(index, node.Argv)
-	default:
-		return fmt.Errorf("node %d is still running", node.ID)
-	}
-}
-
-// SetProgram has a node run another program from its next start.
-func (c *Cluster) SetProgram(index int, program string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	node := &c.manifest.Nodes[index]
-	node.Argv = append([]string{program}, node.Argv[1:]...)
-}
-
 // Stop ends every node, and waits for them.
 func (c *Cluster) Stop() {
 	c.mu.Lock()

@@ -20,7 +20,7 @@ import (
 
 	"shoal/internal/network/pki"
 	"shoal/internal/system/durable"
-	"shoal/internal/tools/client"
+	"shoal/internal/tools/client/trust"
 )
 
 // A node gets up to maxSpareThreads, for a collection and a sync, until it has enoughThreads. More would only spin.
@@ -41,8 +41,8 @@ const (
 	freePortTries                   = 50
 )
 
-// AnchorsDir is the folder, in a cluster's own, that holds its nodes' anchors.
-const AnchorsDir = "shoal-anchors"
+// anchorsDir is the folder, in a cluster's own, that holds its nodes' anchors.
+const anchorsDir = "shoal-anchors"
 
 // Addresses are where one node listens.
 type Addresses struct {
@@ -160,11 +160,11 @@ func (l *layout) node(index int, admin pki.Credentials) Node {
 	}
 	node.Argv = []string{
 		l.config.Program, "node", "--dir", node.Dir, "--keys", l.keysDir(), "--machine", name,
-		"--anchors", filepath.Join(l.config.Dir, AnchorsDir),
+		"--anchors", filepath.Join(l.config.Dir, anchorsDir),
 		"--sql", addresses.SQL, "--http", addresses.HTTP, "--peer", addresses.Peer,
 	}
 	if authority := l.authority(); authority != "" {
-		node.HTTPURL, node.SQLURL = "https://"+addresses.HTTP, client.WithCA(node.SQLURL+"?sslmode=verify-full", authority)
+		node.HTTPURL, node.SQLURL = "https://"+addresses.HTTP, trust.WithCA(node.SQLURL+"?sslmode=verify-full", authority)
 		node.Argv = append(node.Argv, "--tls", "on")
 	}
 	if l.Zones > 0 {

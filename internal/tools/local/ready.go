@@ -54,7 +54,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 		if err := c.launch(index, node.Argv); err != nil {
 			return err
 		}
-		if err := c.AwaitReady(ctx, index); !errors.Is(err, errRemoved) {
+		if err := c.awaitReady(ctx, index); !errors.Is(err, errRemoved) {
 			return err
 		}
 		return nil
@@ -76,8 +76,8 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	return nil
 }
 
-// AwaitReady waits until the node at index serves, and notes its id.
-func (c *Cluster) AwaitReady(ctx context.Context, index int) error {
+// awaitReady waits until the node at index serves, and notes its id.
+func (c *Cluster) awaitReady(ctx context.Context, index int) error {
 	node, p := c.node(index)
 	var id int
 	err := poll(ctx, p.exited, func(ctx context.Context) (err error) {

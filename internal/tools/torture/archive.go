@@ -88,7 +88,7 @@ func (e excerpt) checkSums(ctx context.Context, s session, term string) error {
 	if !slices.Equal(got, want) {
 		e.violated("%v counts and sums old readings as %v instead of %v, for: %s", s.node, got, want, sql)
 	}
-	e.tally.add("sums of old readings")
+	e.Count("sums of old readings")
 	return nil
 }
 
@@ -128,7 +128,7 @@ func (l *lap) listArchive(ctx context.Context) {
 				break
 			}
 		}
-		l.tally.add("listings of old readings")
+		l.Count("listings of old readings")
 		return nil
 	})
 }

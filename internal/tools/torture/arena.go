@@ -1,26 +1,22 @@
 package torture
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/system/wait"
-	"shoal/internal/tools/bench"
 	"shoal/internal/tools/bench/client"
-	"shoal/internal/tools/local"
+	"shoal/internal/tools/torture/faults"
+	"shoal/internal/tools/torture/record"
+	"shoal/internal/tools/torture/runner"
 )
 
 const (
@@ -34,21 +30,22 @@ const (
 // fields that belong to the one that runs the laps.
 type arena struct {
 	Config
+	// Record has the counts of all laps, and the violations of this one. Their kind is their message's format.
+	record.Record
 	dir   string
 	began time.Time
 	// interrupted is closed once the run is given up. Ctrl-C also reaches the nodes, so nothing is judged after that.
 	interrupted <-chan struct{}
 	// cluster is nil if the nodes run elsewhere.
-	cluster *local.Cluster
+	cluster *runner.Cluster
 	clients *client.Cluster
 	nodes   []*node
-	tally   *tally
 	lastID  atomic.Int64
 	// majorityKept says that every range has its majority, so that only a node
 	// which is itself in trouble may say otherwise.
 	majorityKept atomic.Bool
 	// flooded lasts while the cluster gets more than it can do, and may refuse late.
-	flooded spell
+	flooded faults.Spell
 	// retention is the cluster's, or 0 if nothing expires.
 	retention time.Duration
 	archive   archive
@@ -62,18 +59,17 @@ type arena struct {
 	random *rand.Rand
 	past   past
 
-	mutex    sync.Mutex
-	log      *os.File
+	mutex sync.Mutex
+	log   *os.File
+	// problems holds the examples of violations that all laps have kept.
 	problems []error
-	// kinds counts violations by their message's format.
-	kinds map[string]int
 }
 
 func newArena(config Config, dir string, nodes int) (*arena, error) {
-	a := &arena{Config: config, dir: dir, began: time.Now(), tally: newTally(), random: rand.New(rand.NewPCG(config.Seed, 0)), past: newPast(), kinds: map[string]int{}}
+	a := &arena{Config: config, dir: dir, began: time.Now(), random: rand.New(rand.NewPCG(config.Seed, 0)), past: newPast()}
 	a.serials.seen = map[int64]bool{}
 	for index := range nodes {
-		a.nodes = append(a.nodes, &node{arena: a, index: index, faultsFile: filepath.Join(dir, fmt.Sprintf("faults-%d.json", index+1))})
+		a.nodes = append(a.nodes, &node{arena: a, index: index, Machine: new(faults.Machine)})
 	}
 	var err error
 	a.log, err = os.Create(filepath.Join(dir, "torture.log"))
@@ -86,26 +82,27 @@ func startArena(ctx context.Context, config Config, dir string, nodes int, args 
 		return nil, err
 	}
 	a.interrupted = ctx.Done()
-	a.cluster, err = local.Start(ctx, local.Config{
-		Program: config.Program, Dir: dir, Nodes: nodes, BasePort: config.BasePort,
-		OnExit: func(node local.Node, err error) {
-			a.logf("  process %d of %s has ended: %v", node.PID, filepath.Base(node.Dir), cmp.Or[any](err, "exit status 0"))
-		},
-		ExtraArgs: func(index int, _ local.Addresses) []string {
-			return append([]string{"--seal-soon", "--faults-file", a.nodes[index].faultsFile}, args...)
-		},
+	a.cluster, err = runner.Start(ctx, runner.Config{
+		Program: config.Program, Dir: dir, Nodes: nodes, BasePort: config.BasePort, NodeFlags: append([]string{"--seal-soon"}, args...),
 	})
 	if err != nil {
 		return nil, errors.Join(err, a.log.Close())
 	}
-	for _, n := range a.nodes {
-		n.watch()
+	target := client.Target{Token: a.cluster.Token, CAFile: a.cluster.CA}
+	for i, n := range a.nodes {
+		n.Node = a.cluster.Nodes[i]
+		n.HeedEffects()
+		target.Nodes = append(target.Nodes, client.Node{SQLURL: n.SQLURL, HTTPURL: n.HTTPURL})
 	}
-	manifest := a.cluster.Manifest()
-	target, _ := bench.TargetOf(&manifest)
-	if a.clients, err = client.Open(target); err != nil {
+	if err = a.cluster.RestartAll(ctx, recoveryTime); err == nil {
+		a.clients, err = client.Open(target)
+	}
+	if err != nil {
 		a.close()
 		return nil, err
+	}
+	for _, n := range a.nodes {
+		n.watch()
 	}
 	return a, nil
 }
@@ -113,7 +110,7 @@ func startArena(ctx context.Context, config Config, dir string, nodes int, args 
 func (a *arena) close() {
 	if a.cluster != nil {
 		kill(a.nodes...)
-		a.cluster.Stop()
+		a.cluster.Close()
 	}
 	a.hold.end(context.Background())
 	if a.clients != nil {
@@ -140,29 +137,18 @@ func (a *arena) violated(format string, args ...any) {
 	default:
 	}
 	problem := fmt.Errorf(format, args...)
-	a.tally.add("violations")
+	a.Count("violations")
+	if a.Note(record.Violation{Kind: format, Detail: problem.Error()}) > examplesKept {
+		return
+	}
+	a.logf("VIOLATION: %v", problem)
 	a.mutex.Lock()
-	a.kinds[format]++
-	kept := a.kinds[format] <= examplesKept
-	if kept {
-		a.problems = append(a.problems, problem)
-	}
-	a.mutex.Unlock()
-	if kept {
-		a.logf("VIOLATION: %v", problem)
-	}
+	defer a.mutex.Unlock()
+	a.problems = append(a.problems, problem)
 }
 
 // endLap returns the number of violations since it was last called.
-func (a *arena) endLap() (violations int) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	for _, count := range a.kinds {
-		violations += count
-	}
-	clear(a.kinds)
-	return violations
-}
+func (a *arena) endLap() int { return len(a.TakeViolations()) }
 
 func (a *arena) verdict() error {
 	a.mutex.Lock()
@@ -172,15 +158,10 @@ func (a *arena) verdict() error {
 
 // eventually repeats an attempt until it succeeds, for at most recoveryTime.
 func eventually(ctx context.Context, what string, attempt func() error) error {
-	for giveUp := time.Now().Add(recoveryTime); ; {
-		err := attempt()
-		if err == nil {
-			return nil
-		}
-		if time.Now().After(giveUp) || !wait.Sleep(ctx, 100*time.Millisecond) {
-			return fmt.Errorf("could not %s within %v: %w", what, recoveryTime, err)
-		}
+	if err := runner.Retry(ctx, recoveryTime, attempt); err != nil {
+		return fmt.Errorf("could not %s within %v: %w", what, recoveryTime, err)
 	}
+	return nil
 }
 
 // anyNode draws a node whose process is running.
@@ -209,12 +190,7 @@ func insistOn(ctx context.Context, choose func() *node, sql string) (rows [][]st
 
 // command runs one of the program's commands to its end.
 func (a *arena) command(ctx context.Context, args ...string) error {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTime)
-	defer cancel()
-	if output, err := exec.CommandContext(ctx, a.Program, args...).CombinedOutput(); err != nil {
-		return fmt.Errorf("shoal %s: %w: %s", strings.Join(args, " "), err, output)
-	}
-	return nil
+	return a.cluster.Command(ctx, recoveryTime, args...)
 }
 
 // others returns the nodes that are not among some.
@@ -225,7 +201,7 @@ func (a *arena) others(some ...*node) []*node {
 // heal ends every fault, and waits until every node serves and every range has its replicas.
 func (a *arena) heal(ctx context.Context) error {
 	for _, n := range a.nodes {
-		n.clearEffects()
+		n.must(n.ClearEffects())
 		n.resume()
 		n.start()
 	}
@@ -240,32 +216,4 @@ func (a *arena) heal(ctx context.Context) error {
 	return err
 }
 
-// tally counts what happened, to show that a run which found nothing did something.
-type tally struct {
-	mutex  sync.Mutex
-	counts map[string]int
-}
-
-func newTally() *tally { return &tally{counts: map[string]int{}} }
-
-func (t *tally) add(what string) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.counts[what]++
-}
-
-func (t *tally) count(what string) int {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.counts[what]
-}
-
-func (t *tally) String() string {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	var parts []string
-	for _, what := range slices.Sorted(maps.Keys(t.counts)) {
-		parts = append(parts, fmt.Sprintf("%s %d", what, t.counts[what]))
-	}
-	return strings.Join(parts, ", ")
-}
+func (a *arena) tally() string { return a.Tally("%s %d", ", ") }

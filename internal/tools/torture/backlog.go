@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"shoal/internal/tools/bench/client"
-	"shoal/internal/tools/torture/history"
+	"shoal/internal/tools/torture/record"
 )
 
 // A backlog is one request with many readings of one device, all of which carry
@@ -23,7 +23,7 @@ func (l *lap) backlogDevice() device { return device(l.number % devices) }
 // writeBacklog sends one until it is acknowledged.
 func (l *lap) writeBacklog(ctx context.Context) {
 	g := gateway{l, l.backlogDevice()}
-	operation := history.Operation{ID: l.lastID.Add(1), Sent: l.now(), Outcome: history.Unknown, Appends: []string{backlogList}}
+	operation := record.Operation{ID: l.lastID.Add(1), Sent: l.now(), Outcome: record.Unknown, Appends: []string{backlogList}}
 	var lines strings.Builder
 	prefix := fmt.Sprintf("%s,plant=%s,line=%s,device=%s", l.table(backlogList), g.device.plant(), g.device.line(), g.device.name())
 	first := max(time.Now().UnixMicro(), l.backlogEnd)
@@ -38,8 +38,8 @@ func (l *lap) writeBacklog(ctx context.Context) {
 		cancel()
 		operation.Note = fmt.Sprintf("post to %v: %v", n, err)
 		if err == nil {
-			operation.Outcome = history.Done
-			l.tally.add("backlogs")
+			operation.Outcome = record.Done
+			l.Count("backlogs")
 		} else if !client.Temporary(err) {
 			l.violated("%v refused a backlog of good readings: %v", n, err)
 		} else if g.mayRetry(ctx, operation.Sent, operation.Note) {
@@ -61,8 +61,8 @@ func (l *lap) readBacklogs(ctx context.Context) {
 		l.violated("%v shows part of a request of %d readings: it counts %d that sum to %d", n, backlogReadings, count, sum)
 		return
 	}
-	l.note(history.Operation{Sent: sent, Outcome: history.Done, Note: fmt.Sprint("the backlogs on ", n),
-		Saw: []history.Sight{{List: backlogList, Length: int(count / backlogReadings), Sum: sum / backlogReadings}}})
+	l.note(record.Operation{Sent: sent, Outcome: record.Done, Note: fmt.Sprint("the backlogs on ", n),
+		Saw: []record.Sight{{List: backlogList, Length: int(count / backlogReadings), Sum: sum / backlogReadings}}})
 }
 
 func (l *lap) fetchBacklogs(ctx context.Context) error {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"shoal/internal/tools/torture/history"
+	"shoal/internal/tools/torture/record"
 )
 
 // A bulk write copies rowsPerDevice rows to every device, which is more than one
@@ -42,8 +42,8 @@ func (l *lap) writeBulk(ctx context.Context) {
 		n.expectDocumented(err, "a COPY of rows")
 		return err
 	})
-	l.tally.add("bulk writes")
-	l.note(history.Operation{ID: id, Sent: sent, Outcome: outcomeOf(err), Appends: []string{bulkList(id)}, Note: fmt.Sprintf("COPY on %v: %v", n, err)})
+	l.Count("bulk writes")
+	l.note(record.Operation{ID: id, Sent: sent, Outcome: outcomeOf(err), Appends: []string{bulkList(id)}, Note: fmt.Sprintf("COPY on %v: %v", n, err)})
 }
 
 // readBulk lists some devices' rows, and records which writes they show.
@@ -65,12 +65,12 @@ func (l *lap) readBulk(ctx context.Context) {
 	if len(keys) != len(rows) {
 		l.violated("%v lists %d rows twice, for: %s", n, len(rows)-len(keys), sql)
 	}
-	operation := history.Operation{Sent: sent, Outcome: history.Done, Note: fmt.Sprintf("%v, %s", n, sql)}
+	operation := record.Operation{Sent: sent, Outcome: record.Done, Note: fmt.Sprintf("%v, %s", n, sql)}
 	l.recordMutex.Lock()
 	ids := slices.Clone(l.bulks)
 	l.recordMutex.Unlock()
 	for _, id := range ids {
-		sight := history.Sight{List: bulkList(id)}
+		sight := record.Sight{List: bulkList(id)}
 		if counts[id] == rowsPerDevice*int(k.end-k.first) {
 			sight.Length, sight.Sum = 1, id
 			delete(counts, id)
@@ -81,7 +81,7 @@ func (l *lap) readBulk(ctx context.Context) {
 		l.violated("%v lists parts of bulk writes (id: rows) %v, for: %s", n, counts, sql)
 		return
 	}
-	l.tally.add("listings of rows")
+	l.Count("listings of rows")
 	l.note(operation)
 }
 
@@ -97,7 +97,7 @@ func (l *lap) fetchWhole(ctx context.Context, sql string, size int64, listOf fun
 		if integer(row[1]) != size {
 			l.violated("write %d has %s of its %d rows, in: %s", id, row[1], size, sql)
 		}
-		l.record.Final[listOf(id)] = append(l.record.Final[listOf(id)], id)
+		l.lists.Final[listOf(id)] = append(l.lists.Final[listOf(id)], id)
 	}
 	return err
 }

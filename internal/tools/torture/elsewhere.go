@@ -8,8 +8,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"shoal/internal/system/wait"
 	"shoal/internal/tools/bench/client"
+	"shoal/internal/tools/torture/runner"
 )
 
 const (
@@ -57,7 +57,7 @@ func observe(ctx context.Context, config Config, dir string, target client.Targe
 			return ctx.Err()
 		})
 	}
-	a.logf("in all: %s", a.tally)
+	a.logf("in all: %s", a.tally())
 	err = errors.Join(a.verdict(), err)
 	if err == nil {
 		_, err = a.insist(ctx, dropTables)
@@ -69,7 +69,7 @@ func observe(ctx context.Context, config Config, dir string, target client.Targe
 // silence and its delays are then no fault of its own.
 func (n *node) keepPinging(ctx context.Context) {
 	var conn *pgconn.PgConn
-	for wait.Sleep(ctx, pingInterval) {
+	for runner.Sleep(ctx, pingInterval) {
 		late := time.AfterFunc(longestPing, func() { n.setSilent(ctx, true) })
 		limited, cancel := context.WithTimeout(ctx, PromisedErrorLimit)
 		var err error
@@ -88,15 +88,15 @@ func (n *node) keepPinging(ctx context.Context) {
 }
 
 func (n *node) setSilent(ctx context.Context, silent bool) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if silent == n.paused.on() || ctx.Err() != nil {
+	n.pinging.Lock()
+	defer n.pinging.Unlock()
+	if silent == n.Paused.On() || ctx.Err() != nil {
 		return
 	}
-	n.paused.toggle()
+	n.Paused.Toggle()
 	n.stopped.Store(silent)
 	if silent {
-		n.arena.tally.add("silences")
+		n.arena.Count("silences")
 		n.arena.logf("%v is silent", n)
 	} else {
 		n.arena.logf("  %v answers again", n)

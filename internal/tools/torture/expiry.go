@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"shoal/internal/tools/bench/check"
 )
 
 // localRetention is short enough that a node whose clock is a day ahead would expire everything.
@@ -80,7 +78,7 @@ func (l *lap) readExpiring(ctx context.Context) {
 	if len(result.Rows) > 0 {
 		first := result.Rows[0]
 		expired -= integer(first[0])
-		oldest, err := time.Parse(check.TimeLayout, first[1])
+		oldest, err := time.Parse(timeLayout, first[1])
 		right = err == nil && oldest.Equal(l.firstExpiring.Add(time.Duration(expired)*expiringStep)) && len(result.Rows) == devices &&
 			!slices.ContainsFunc(result.Rows, func(row []string) bool { return !slices.Equal(row, first) })
 	}
@@ -88,6 +86,6 @@ func (l *lap) readExpiring(ctx context.Context) {
 		l.violated("at most the first %d of %d readings may have expired, the same for every device, but %v counts: %v", mayHaveExpired, expiringCount, n, result.Rows)
 	}
 	if expired > 0 {
-		l.tally.add("reads across the cutoff")
+		l.Count("reads across the cutoff")
 	}
 }

@@ -8,7 +8,7 @@ func (a *arena) Close() { a.close() }
 
 // InterruptNode ends a node from outside, and counts the violations that this makes.
 func (a *arena) InterruptNode(index int) (violations int) {
-	a.nodes[index].signal(syscall.SIGINT)
+	_ = a.nodes[index].Process().Signal(syscall.SIGINT)
 	a.nodes[index].watching.Wait()
 	return a.endLap()
 }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/tools/bench/check"
 	"shoal/internal/tools/bench/client"
 )
 
@@ -71,7 +70,7 @@ func (l *lap) readFleeting(ctx context.Context) {
 	certain := max(0, int64((time.Since(f.start)+clockTolerance-fleetingRetention)/fleetingStep)+1)
 	right := len(result.Rows) == devices || certain >= length
 	for _, row := range result.Rows {
-		first, err := time.Parse(check.TimeLayout, row[0])
+		first, err := time.Parse(timeLayout, row[0])
 		index := int64(first.Sub(f.start) / fleetingStep)
 		right = right && err == nil && !first.Before(oldest) && (certain >= length || index <= certain && integer(row[1]) >= length-certain && integer(row[1]) <= length-index)
 	}
@@ -79,5 +78,5 @@ func (l *lap) readFleeting(ctx context.Context) {
 		l.violated("%v, asked at %s, must show the readings from %s to %s and none before %s, but its devices start at, and have of those up to there: %v",
 			n, timestamp(sent), timestamp(f.time(certain)), timestamp(f.time(length-1)), timestamp(oldest), result.Rows)
 	}
-	l.tally.add("reads of fleeting readings")
+	l.Count("reads of fleeting readings")
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/system/wait"
+	"shoal/internal/tools/torture/runner"
 )
 
 const (
@@ -26,7 +26,7 @@ func (l *lap) flood(ctx context.Context) error {
 		return err
 	}
 	l.logf("flood each node with %d more clients", floodConnections)
-	l.flooded.toggle()
+	l.flooded.Toggle()
 	limited, cancel := context.WithTimeout(ctx, floodLength)
 	defer cancel()
 	var flooding sync.WaitGroup
@@ -36,9 +36,9 @@ func (l *lap) flood(ctx context.Context) error {
 		}
 	}
 	flooding.Wait()
-	l.logf("  end of the flood, with %d refusals for overload", l.tally.count("SQLSTATE "+pgerrcode.InsufficientResources))
-	wait.Sleep(ctx, calmTime)
-	l.flooded.toggle()
+	l.logf("  end of the flood, with %d refusals for overload", l.Counted("SQLSTATE "+pgerrcode.InsufficientResources))
+	runner.Sleep(ctx, calmTime)
+	l.flooded.Toggle()
 	for _, n := range l.nodes {
 		for _, plant := range []device{firstPlant, secondPlant, thirdPlant} {
 			l.expectService(ctx, n, plant)
@@ -51,10 +51,10 @@ func (l *lap) floodThrough(ctx context.Context, n *node) {
 	for ctx.Err() == nil {
 		conn, err := l.clients.Connect(ctx, n.index)
 		if err != nil {
-			wait.Sleep(ctx, 100*time.Millisecond)
+			runner.Sleep(ctx, 100*time.Millisecond)
 			continue
 		}
-		for !conn.IsClosed() && wait.Sleep(ctx, 20*time.Millisecond) {
+		for !conn.IsClosed() && runner.Sleep(ctx, 20*time.Millisecond) {
 			// No stored summary has the sum of this term. An error has been judged.
 			_ = l.wholeArchive().checkSums(ctx, session{n, conn}, unsummarized)
 		}

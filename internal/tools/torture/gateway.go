@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"shoal/internal/system/wait"
 	"shoal/internal/tools/bench/client"
-	"shoal/internal/tools/torture/history"
+	"shoal/internal/tools/torture/record"
+	"shoal/internal/tools/torture/runner"
 )
 
 // readingsPerWrite is how many readings of each sensor carry one write's id as their value.
@@ -49,30 +49,30 @@ func (g *gateway) line(sensor string, value int64, ts time.Time) string {
 }
 
 func (g *gateway) write(ctx context.Context) {
-	operation := history.Operation{ID: g.lastID.Add(1), Sent: g.now(), Outcome: history.Unknown}
+	operation := record.Operation{ID: g.lastID.Add(1), Sent: g.now(), Outcome: record.Unknown}
 	for _, sensor := range sensors() {
 		operation.Appends = append(operation.Appends, g.device.list(sensor))
 	}
 	at := time.Now().Truncate(time.Microsecond)
 	b, attempts := g.newBatch(operation.ID, at), 0
-	for ; operation.Outcome == history.Unknown && ctx.Err() == nil; attempts++ {
+	for ; operation.Outcome == record.Unknown && ctx.Err() == nil; attempts++ {
 		outcome, note := g.send(ctx, b)
 		operation.Note = fmt.Sprintf("attempt %d: %s", attempts+1, note)
-		if outcome == history.Done || attempts == 0 {
+		if outcome == record.Done || attempts == 0 {
 			operation.Outcome = outcome
 		}
-		if outcome != history.Done && !g.mayRetry(ctx, operation.Sent, note) {
+		if outcome != record.Done && !g.mayRetry(ctx, operation.Sent, note) {
 			break
 		}
 	}
 	g.note(operation)
-	if operation.Outcome != history.Done {
+	if operation.Outcome != record.Done {
 		return
 	}
 	switch rand.IntN(20) {
 	case 0:
 		g.send(ctx, b)
-		g.tally.add("repeated requests")
+		g.Count("repeated requests")
 	case 1:
 		g.sendLate(ctx, at.Add(time.Duration(rand.IntN(2)-1)*time.Microsecond))
 	}
@@ -84,10 +84,10 @@ func (l *lap) mayRetry(ctx context.Context, sent time.Duration, lastReply string
 		l.violated("a healed cluster does not take readings: %s", lastReply)
 		return false
 	}
-	return wait.Sleep(ctx, 50*time.Millisecond)
+	return runner.Sleep(ctx, 50*time.Millisecond)
 }
 
-func (g *gateway) send(ctx context.Context, b batch) (history.Outcome, string) {
+func (g *gateway) send(ctx context.Context, b batch) (record.Outcome, string) {
 	n := g.anyNode()
 	switch rand.IntN(6) {
 	case 0, 1:
@@ -123,7 +123,7 @@ func (g *gateway) sendLate(ctx context.Context, ts time.Time) {
 			return
 		}
 	}
-	g.tally.add("late readings")
+	g.Count("late readings")
 	g.recordMutex.Lock()
 	defer g.recordMutex.Unlock()
 	g.late = append(g.late, value)

@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"shoal/internal/system/wait"
-	"shoal/internal/tools/torture/history"
+	"shoal/internal/tools/torture/record"
+	"shoal/internal/tools/torture/runner"
 )
 
 // device is one of the few that the recorded clients use. Each has a list for
@@ -60,7 +60,7 @@ type lap struct {
 	ending context.Context // It is a signal, and limits no request.
 
 	recordMutex sync.Mutex
-	record      history.Record
+	lists       record.Lists
 	// late holds the values of the readings that must be in rejected_readings.
 	late []int64
 	// bulks holds the ids of the bulk writes that have been sent.
@@ -207,7 +207,7 @@ func (a *arena) runLap(ctx context.Context, script func(*lap, context.Context) e
 		err = l.check(ctx)
 	}
 	violations := a.endLap()
-	a.logf("lap %d: %d operations, %d violations", l.number, len(l.record.Operations), violations)
+	a.logf("lap %d: %d operations, %d violations", l.number, len(l.lists.Operations), violations)
 	if err == nil && violations == 0 {
 		return l.dropOwnTables(ctx)
 	}
@@ -220,43 +220,46 @@ func (a *arena) runLap(ctx context.Context, script func(*lap, context.Context) e
 
 // repeat does one operation after another, with pauses up to longest, until the lap ends.
 func (l *lap) repeat(ctx context.Context, longest time.Duration, operation func(context.Context)) {
-	for wait.Sleep(l.ending, rand.N(longest)) {
+	for runner.Sleep(l.ending, rand.N(longest)) {
 		operation(ctx)
 	}
 }
 
 // note records an operation, which has just ended unless it says otherwise.
-func (l *lap) note(operation history.Operation) {
+func (l *lap) note(operation record.Operation) {
 	operation.Replied = cmp.Or(operation.Replied, l.now())
 	if operation.ID == 0 {
-		l.tally.add("reads")
+		l.Count("reads")
 	} else {
-		l.tally.add("writes " + string(operation.Outcome))
+		l.Count("writes " + operation.Outcome.String())
 	}
 	l.recordMutex.Lock()
 	defer l.recordMutex.Unlock()
-	l.record.Operations = append(l.record.Operations, operation)
+	l.lists.Operations = append(l.lists.Operations, operation)
 }
 
 // awaitService waits until the clients have had many more reads and writes answered.
 func (l *lap) awaitService(ctx context.Context) error {
 	const enough = 200
-	reads, writes := l.tally.count("reads")+enough, l.tally.count("writes done")+enough
+	reads, writes := l.Counted("reads")+enough, l.Counted("writes done")+enough
 	return eventually(ctx, "get reads and writes served", func() error {
-		if l.tally.count("reads") < reads || l.tally.count("writes done") < writes {
-			return fmt.Errorf("so far: %v", l.tally)
+		if l.Counted("reads") < reads || l.Counted("writes done") < writes {
+			return fmt.Errorf("so far: %v", l.tally())
 		}
 		return nil
 	})
 }
 
 func (l *lap) save() error {
-	text, err := json.Marshal(l.record)
+	text, err := json.Marshal(l.lists)
 	if err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(l.dir, fmt.Sprintf("record-%d.json", l.number)), text, 0o600)
 }
+
+// timeLayout is how the store spells a timestamptz.
+const timeLayout = "2006-01-02 15:04:05Z07"
 
 func timestamp(t time.Time) string {
 	return "'" + t.UTC().Format("2006-01-02 15:04:05.999999Z07") + "'"

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"shoal/internal/system/wait"
+	"shoal/internal/tools/torture/runner"
 )
 
 // logged is a request that must be in shoal.audit_log or shoal.refused_lines, once.
@@ -53,7 +53,7 @@ func (l *lap) readLogs(ctx context.Context) (missing []string, _ error) {
 
 // auditLogs gives nodes a moment to send what they could not during a fault.
 func (l *lap) auditLogs(ctx context.Context) error {
-	for deadline := time.Now().Add(silenceFactor * l.ErrorLimit); ; wait.Sleep(ctx, 200*time.Millisecond) {
+	for deadline := time.Now().Add(silenceFactor * l.ErrorLimit); ; runner.Sleep(ctx, 200*time.Millisecond) {
 		var missing []string
 		if err := eventually(ctx, "read the logs", func() (err error) {
 			missing, err = l.readLogs(ctx)

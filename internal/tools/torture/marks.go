@@ -10,7 +10,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/tools/bench/client"
-	"shoal/internal/tools/torture/history"
+	"shoal/internal/tools/torture/record"
 )
 
 // marksList names a device's row of marks. The row's trail holds the ids of the
@@ -55,7 +55,7 @@ type markWrite struct {
 // writeMarks makes one change, once. Writers contend for the same rows.
 func (l *lap) writeMarks(ctx context.Context) {
 	w := markWrite{lap: l, id: l.lastID.Add(1)}
-	operation := history.Operation{ID: w.id, Sent: l.now(), Outcome: history.Refused}
+	operation := record.Operation{ID: w.id, Sent: l.now(), Outcome: record.Refused}
 	for _, d := range rand.Perm(devices)[:1+rand.IntN(3)] {
 		w.targets, operation.Appends = append(w.targets, device(d)), append(operation.Appends, device(d).list(marksList))
 	}

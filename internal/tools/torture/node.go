@@ -1,29 +1,26 @@
 package torture
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"shoal/internal/tools/local"
+	"shoal/internal/tools/torture/faults"
+	"shoal/internal/tools/torture/runner"
 )
 
-// node is one place in the cluster, and whichever process runs in it.
+// node is a machine on which a fault that cannot be caused, and a process that ends by itself, fail the run.
 type node struct {
-	arena      *arena
-	index      int
-	faultsFile string
+	// Machine has no Node if the cluster runs elsewhere.
+	*faults.Machine
+	arena *arena
+	index int
 
 	// claim is held by a fault that stops or pauses the process, from its start
 	// to its end. Several are taken in the order of index.
@@ -33,53 +30,45 @@ type node struct {
 	// starts counts those after the first.
 	starts atomic.Int64
 	// mayEnd says that the process has a reason to end by itself.
-	mayEnd           atomic.Bool
-	paused, troubled spell
+	mayEnd   atomic.Bool
+	troubled faults.Spell
 	// watching ends when the process has ended and that has been judged.
 	watching sync.WaitGroup
-
-	mutex   sync.Mutex
-	effects []*effect
-}
-
-// spell is a state that comes and goes. Its count is odd while it lasts.
-type spell struct{ count atomic.Int64 }
-
-func (s *spell) toggle()  { s.count.Add(1) }
-func (s *spell) on() bool { return s.count.Load()%2 == 1 }
-
-// watch returns a function that reports whether the state has held at any time since.
-func (s *spell) watch() func() bool {
-	before := s.count.Load()
-	return func() bool { return before%2 == 1 || s.count.Load() != before }
+	// pinging orders what pings find out.
+	pinging sync.Mutex
 }
 
 func (n *node) String() string { return fmt.Sprintf("node%d", n.index+1) }
 
-func (n *node) id() int { return n.arena.cluster.Manifest().Nodes[n.index].ID }
-
-func (n *node) dir() string { return n.arena.cluster.Manifest().Nodes[n.index].Dir }
-
 // watch reports a process that ends without having been killed.
 func (n *node) watch() {
-	exited := n.arena.cluster.Exited(n.index)
+	p := n.Process()
 	n.watching.Go(func() {
-		<-exited
+		<-p.Ended
+		n.arena.logf("  process %d of %v has ended: %v", p.Pid, n, cmp.Or[any](p.Err, "exit status 0"))
 		if !n.stopped.Swap(true) && !n.mayEnd.Load() {
-			n.arena.violated("%v ended by itself; see %s", n, n.arena.cluster.Manifest().Nodes[n.index].Log)
+			n.arena.violated("%v ended by itself; see %s", n, n.arena.cluster.Log(n.Node))
 		}
 	})
 }
 
-// signal ignores errors: watch reports a process that has gone.
-func (n *node) signal(signal syscall.Signal) { _ = n.arena.cluster.Signal(n.index, signal) }
+// signal reports only a process that does not obey: watch reports one that has gone.
+func signal(signal syscall.Signal, nodes ...*node) {
+	var machines []*faults.Machine
+	for _, n := range nodes {
+		machines = append(machines, n.Machine)
+		if signal != syscall.SIGSTOP {
+			n.stopped.Store(true)
+		}
+	}
+	if err := faults.Signal(signal, recoveryTime, machines...); errors.Is(err, runner.ErrDeaf) {
+		nodes[0].arena.violated("%w", err)
+	}
+}
 
 // kill ends the nodes' processes at the same moment.
 func kill(nodes ...*node) {
-	for _, n := range nodes {
-		n.stopped.Store(true)
-		n.signal(syscall.SIGKILL)
-	}
+	signal(syscall.SIGKILL, nodes...)
 	for _, n := range nodes {
 		n.watching.Wait()
 		n.resume()
@@ -88,13 +77,7 @@ func kill(nodes ...*node) {
 
 // terminate asks the process to end, and waits for it.
 func (n *node) terminate() {
-	n.stopped.Store(true)
-	n.signal(syscall.SIGTERM)
-	select {
-	case <-n.arena.cluster.Exited(n.index):
-	case <-time.After(recoveryTime):
-		n.arena.violated("%v did not end within %v of SIGTERM", n, recoveryTime)
-	}
+	signal(syscall.SIGTERM, n)
 	kill(n)
 }
 
@@ -104,7 +87,7 @@ func (n *node) start() {
 		return
 	}
 	n.starts.Add(1)
-	if err := n.arena.cluster.Restart(n.index); err != nil {
+	if err := n.arena.cluster.Launch(n.Node); err != nil {
 		n.arena.violated("%v did not start: %v", n, err)
 		return
 	}
@@ -112,27 +95,13 @@ func (n *node) start() {
 	n.watch()
 }
 
-func (n *node) pause() {
-	n.paused.toggle()
-	n.signal(syscall.SIGSTOP)
-	// Threads stop one by one, each when its system call returns.
-	time.Sleep(20 * time.Millisecond)
-}
+func (n *node) pause() { signal(syscall.SIGSTOP, n) }
 
-func (n *node) resume() {
-	if n.paused.on() {
-		n.signal(syscall.SIGCONT)
-		n.paused.toggle()
-	}
-}
+func (n *node) resume() { _ = n.Resume() } // watch reports a process that has gone.
 
 func (n *node) awaitReady(ctx context.Context, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return n.arena.cluster.AwaitReady(ctx, n.index)
+	return n.arena.cluster.AwaitReady(ctx, n.Node, timeout)
 }
-
-func (n *node) copyDir() string { return n.dir() + ".copy" }
 
 // must fails the run if a fault could not be caused.
 func (n *node) must(errs ...error) {
@@ -141,95 +110,32 @@ func (n *node) must(errs ...error) {
 	}
 }
 
-// copyDisk copies the folder of a node that is stopped or paused.
-func (n *node) copyDisk() {
-	n.must(os.RemoveAll(n.copyDir()), os.CopyFS(n.copyDir(), os.DirFS(n.dir())))
-}
-
-// restoreDisk puts the copy in place of a stopped node's folder.
-func (n *node) restoreDisk() {
-	n.must(os.RemoveAll(n.dir()), os.Rename(n.copyDir(), n.dir()))
-}
-
-// loseAnchor deletes the anchor that a stopped node keeps outside its folder.
-func (n *node) loseAnchor() {
-	paths, err := filepath.Glob(filepath.Join(filepath.Dir(n.dir()), local.AnchorsDir, fmt.Sprint("*-", n.id())))
-	n.must(err)
-	for _, path := range paths {
-		n.must(os.Remove(path))
-	}
-}
-
-func (n *node) emptyDisk() { n.must(os.RemoveAll(n.dir()), os.Mkdir(n.dir(), 0o700)) }
-
 // damageDisk inverts a byte in one of a stopped node's files, and says where.
-// It spares trailing zeros, which may be space that was set aside.
 func (n *node) damageDisk(random *rand.Rand) string {
-	var paths []string
-	n.must(filepath.WalkDir(n.dir(), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			paths = append(paths, path)
-		}
-		return err
-	}))
-	for _, i := range random.Perm(len(paths)) {
-		content, err := os.ReadFile(paths[i])
-		if used := len(bytes.TrimRight(content, "\x00")); used > 0 {
-			offset := random.IntN(used)
-			content[offset] ^= 0xff
-			n.must(err, os.WriteFile(paths[i], content, 0o600))
-			return fmt.Sprintf("byte %d of %s", offset, paths[i])
-		}
+	paths, unlisted := n.Files()
+	where, err := n.Damage(paths, random, func() byte { return 0xff })
+	if n.must(unlisted); !errors.Is(err, faults.ErrNothingToDamage) {
+		n.must(err)
 	}
-	return "no file"
-}
-
-// effect is what a node's faults file says. It holds across restarts.
-type effect struct {
-	DropTo           []int `json:"drop_to,omitempty"`
-	NetDelayMillis   int64 `json:"net_delay_ms,omitempty"`
-	SyncDelayMillis  int64 `json:"sync_delay_ms,omitempty"`
-	DiskFull         bool  `json:"disk_full,omitempty"`
-	WallOffsetMillis int64 `json:"wall_offset_ms,omitempty"`
-	OwnReplicas      bool  `json:"own_replicas,omitempty"`
+	return where
 }
 
 // suffer adds an effect to those that the node has, until undo is called.
-func (n *node) suffer(e effect) (undo func()) {
-	n.changeEffects(func() { n.effects = append(n.effects, &e) })
-	return func() {
-		n.changeEffects(func() { n.effects = slices.DeleteFunc(n.effects, func(other *effect) bool { return other == &e }) })
-	}
-}
-
-func (n *node) clearEffects() { n.changeEffects(func() { n.effects = nil }) }
-
-func (n *node) changeEffects(change func()) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	change()
-	var sum effect
-	for _, e := range n.effects {
-		sum.DropTo = append(sum.DropTo, e.DropTo...)
-		sum.NetDelayMillis += e.NetDelayMillis
-		sum.SyncDelayMillis += e.SyncDelayMillis
-		sum.DiskFull = sum.DiskFull || e.DiskFull
-		sum.WallOffsetMillis += e.WallOffsetMillis
-		sum.OwnReplicas = sum.OwnReplicas || e.OwnReplicas
-	}
-	text, err := json.Marshal(sum)
-	n.must(err, os.WriteFile(n.faultsFile+".new", text, 0o600), os.Rename(n.faultsFile+".new", n.faultsFile))
+func (n *node) suffer(e faults.Effect) (undo func()) {
+	end, err := n.Suffer(e)
+	n.must(err)
+	return func() { n.must(end()) }
 }
 
 // cut drops what the senders send to the receivers, until undo is called.
 func cut(senders, receivers []*node) (undo func()) {
 	var ids []int
 	for _, n := range receivers {
-		ids = append(ids, n.id())
+		ids = append(ids, n.Member())
 	}
 	var undos []func()
 	for _, n := range senders {
-		undos = append(undos, n.suffer(effect{DropTo: ids}))
+		undos = append(undos, n.suffer(faults.Effect{DropTo: ids}))
 	}
 	return all(undos...)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -14,10 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"shoal/internal/system/wait"
-	"shoal/internal/tools/bench"
-	"shoal/internal/tools/bench/team"
-	"shoal/internal/tools/bench/workload"
+	"shoal/internal/tools/torture/faults"
+	"shoal/internal/tools/torture/runner"
 )
 
 const (
@@ -31,17 +28,18 @@ const (
 // beside it: its dashboards are checked too, its hot spot keeps the balancer busy,
 // and its history is long enough to have blocks on disk.
 func (a *arena) runEndlessly(ctx context.Context, script func(*lap, context.Context) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	measuring := make(chan struct{})
-	group.Go(func() error { return a.runBenchmark(ctx, func() { close(measuring) }) })
+	benchCtx, abandon := context.WithCancel(ctx)
+	defer abandon()
+	bench, err := a.cluster.StartBench(benchCtx, a.benchFlags()...)
+	if err != nil {
+		return err
+	}
+	group, laps := errgroup.WithContext(ctx)
+	group.Go(func() error { return a.judgeBench(benchCtx, bench) })
 	group.Go(func() error {
-		select {
-		case <-measuring:
-		case <-ctx.Done():
-			return nil
-		}
 		for end := time.Now().Add(a.Duration); time.Now().Before(end); {
-			if err := a.runLap(ctx, script); err != nil {
+			if err := a.runLap(laps, script); err != nil {
+				abandon()
 				return err
 			}
 		}
@@ -50,29 +48,35 @@ func (a *arena) runEndlessly(ctx context.Context, script func(*lap, context.Cont
 	return group.Wait()
 }
 
-func (a *arena) runBenchmark(ctx context.Context, measuring func()) error {
-	settings := bench.DefaultSettings()
-	settings.Seed, settings.WarmUp, settings.Duration, settings.Faults = a.Seed, 0, a.Duration, true
-	settings.Scale, settings.ClockSlack = 0.01, clockTolerance
-	settings.QueryRates = []float64{50 * float64(min(runtime.GOMAXPROCS(0), 30))}
-	var err error
-	settings.Workload, err = workload.Load("veltra", fmt.Sprint("fleet.devices_per_line = ", benchDevicesPerLine),
+func (a *arena) benchFlags() []string {
+	flags := []string{
+		"--seed", fmt.Sprint(a.Seed), "--warm-up", "0s", "--duration", a.Duration.String(), "--clock-slack", clockTolerance.String(),
+		"--workload", "veltra", "--scale", "0.01", "--query-rate", fmt.Sprint(50 * min(runtime.GOMAXPROCS(0), 30)),
+	}
+	for _, setting := range []string{
+		fmt.Sprint("fleet.devices_per_line = ", benchDevicesPerLine),
 		"writes.devices_per_gateway = 100", "writes.preload = '25m'", "work_orders.changes_per_second = 2000",
-		"hot_spot.devices = 200", "hot_spot.ramp = '1s'", "hot_spot.jump_every = '15s'")
-	if err != nil {
-		return err
+		"hot_spot.devices = 200", "hot_spot.ramp = '1s'", "hot_spot.jump_every = '15s'",
+	} {
+		flags = append(flags, "--set", setting)
 	}
-	result, err := bench.Run(ctx, bench.Config{Settings: settings, Target: a.clients.Target, Team: team.Solo(), Progress: io.Discard, Measuring: measuring})
-	if result != nil {
-		a.logf("dashboards: %d queries, %d failed, %d wrong; %d readings audited", result.Queries.Count, result.Queries.Failed, result.WrongAnswers, result.AuditedReadings)
-		for _, event := range result.Events {
-			a.tally.add("event " + event.Kind)
-		}
-		for _, example := range result.WrongExamples {
-			a.violated("a dashboard got a wrong answer: %s", example)
-		}
-	}
+	return flags
+}
+
+// judgeBench makes violations of wrong answers. A benchmark that fails otherwise ends the run.
+func (a *arena) judgeBench(ctx context.Context, bench *runner.Bench) error {
+	report, err := bench.Wait()
 	if ctx.Err() != nil {
+		return nil
+	}
+	a.logf("dashboards: %d queries, %d failed, %d wrong; %d readings audited", report.Queries.Count, report.Queries.Failed, report.WrongAnswers, report.AuditedReadings)
+	for _, event := range report.Events {
+		a.Count("event " + event.Kind)
+	}
+	for _, example := range report.WrongExamples {
+		a.violated("a dashboard got a wrong answer: %s", example)
+	}
+	if len(report.WrongExamples) > 0 { // That is why it failed, and the lap under way goes on to its end.
 		return nil
 	}
 	return err
@@ -97,7 +101,7 @@ type hand struct {
 type fault func(hand, context.Context, *node)
 
 // faults lists each fault as often as it should be drawn.
-func faults() []fault {
+func deckOfFaults() []fault {
 	return slices.Concat(
 		slices.Repeat([]fault{hand.kill, hand.pause}, 4),
 		slices.Repeat([]fault{hand.isolate, hand.cutOneWay}, 3),
@@ -115,7 +119,7 @@ func (l *lap) storm(ctx context.Context) error {
 	l.logf("the lead is %s", lead)
 	limited, cancel := context.WithTimeout(ctx, min(lapLength, l.Duration))
 	defer cancel()
-	deck, s := faults(), &storm{lap: l}
+	deck, s := deckOfFaults(), &storm{lap: l}
 	var working sync.WaitGroup
 	if l.number%4 == 3 {
 		working.Go(func() { l.varyLead(limited) })
@@ -136,7 +140,7 @@ func (l *lap) storm(ctx context.Context) error {
 
 // varyLead keeps changing the limit of the lead, until ctx ends.
 func (l *lap) varyLead(ctx context.Context) {
-	for wait.Sleep(ctx, rand.N(3*time.Second)) {
+	for runner.Sleep(ctx, rand.N(3*time.Second)) {
 		// It may fail; session.run has judged how.
 		_, _ = l.anyNode().query(ctx, fmt.Sprintf("ALTER SYSTEM SET shoal.lead = '%dms'", 50*rand.IntN(6)))
 	}
@@ -154,7 +158,7 @@ func (l *lap) troubleHubs(ctx context.Context) error {
 		err = eventually(ctx, "find a hub", func() error {
 			rows, err := l.insist(ctx, "SELECT node_id FROM shoal.nodes WHERE hub AND state = 'live'")
 			hubs = slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool {
-				return !slices.ContainsFunc(rows, func(row []string) bool { return integer(row[0]) == int64(n.id()) })
+				return !slices.ContainsFunc(rows, func(row []string) bool { return integer(row[0]) == int64(n.Member()) })
 			})
 			if err == nil && len(hubs) == 0 {
 				return errors.New("shoal.nodes shows none")
@@ -182,25 +186,25 @@ func (l *lap) troubleEach(ctx context.Context, candidates func() ([]*node, error
 			return err
 		}
 		n := nodes[h.random.IntN(len(nodes))]
-		n.troubled.toggle()
+		n.troubled.Toggle()
 		deck[h.random.IntN(len(deck))](h, ctx, n)
 		if err := n.awaitReady(ctx, recoveryTime); err != nil {
 			return fmt.Errorf("%v did not serve again: %w", n, err)
 		}
-		wait.Sleep(ctx, time.Second)
-		n.troubled.toggle()
+		runner.Sleep(ctx, time.Second)
+		n.troubled.Toggle()
 	}
 	return ctx.Err()
 }
 
 func (h hand) wait(ctx context.Context, shortest, longest time.Duration) bool {
-	return wait.Sleep(ctx, shortest+time.Duration(h.random.Int64N(int64(longest-shortest))))
+	return runner.Sleep(ctx, shortest+time.Duration(h.random.Int64N(int64(longest-shortest))))
 }
 
 // hold logs a fault, and undoes it after a time that may be shorter than an
 // election or longer than the promised time limit.
 func (h hand) hold(ctx context.Context, kind string, whom any, undo func()) {
-	h.tally.add("fault " + kind)
+	h.Count("fault " + kind)
 	h.logf("%s: %v", kind, whom)
 	h.wait(ctx, 20*time.Millisecond, []time.Duration{200 * time.Millisecond, time.Second, 4 * time.Second}[h.random.IntN(3)])
 	undo()
@@ -246,12 +250,12 @@ func (h hand) drain(ctx context.Context, n *node) {
 	defer claim(n)()
 	h.logf("draining %v", n)
 	n.mayEnd.Store(true)
-	if err := h.command(ctx, "drain", "--cluster", h.dir, fmt.Sprint(n.id())); err != nil {
+	if err := h.command(ctx, "drain", "--cluster", h.dir, fmt.Sprint(n.Member())); err != nil {
 		h.violated("%v was not drained: %v", n, err)
 	}
 	kill(n)
 	n.mayEnd.Store(false)
-	n.emptyDisk()
+	n.must(n.EmptyDisk())
 	h.hold(ctx, "drained", n, n.start)
 }
 
@@ -300,12 +304,12 @@ func (h hand) partition(ctx context.Context, n *node) {
 
 func (h hand) slowNetwork(ctx context.Context, n *node) {
 	millis := 10 + h.random.Int64N(200)
-	h.hold(ctx, "slow network", fmt.Sprintf("%v, %d ms", n, millis), n.suffer(effect{NetDelayMillis: millis}))
+	h.hold(ctx, "slow network", fmt.Sprintf("%v, %d ms", n, millis), n.suffer(faults.Effect{NetDelayMillis: millis}))
 }
 
 func (h hand) slowDisk(ctx context.Context, n *node) {
 	millis := 20 + h.random.Int64N(600)
-	h.hold(ctx, "slow disk", fmt.Sprintf("%v, %d ms", n, millis), n.suffer(effect{SyncDelayMillis: millis}))
+	h.hold(ctx, "slow disk", fmt.Sprintf("%v, %d ms", n, millis), n.suffer(faults.Effect{SyncDelayMillis: millis}))
 }
 
 func (h hand) wrongClock(ctx context.Context, n *node) {
@@ -314,16 +318,16 @@ func (h hand) wrongClock(ctx context.Context, n *node) {
 	}
 	defer h.clockLock.Unlock()
 	offset := time.Duration(h.random.IntN(48)*2-47) * 30 * time.Minute
-	h.hold(ctx, "wrong clock", fmt.Sprintf("%v, %v", n, offset), n.suffer(effect{WallOffsetMillis: offset.Milliseconds()}))
+	h.hold(ctx, "wrong clock", fmt.Sprintf("%v, %v", n, offset), n.suffer(faults.Effect{WallOffsetMillis: offset.Milliseconds()}))
 	// The next wrong clock waits until this one's readings have aged out.
-	wait.Sleep(ctx, 3*time.Second)
+	runner.Sleep(ctx, 3*time.Second)
 }
 
 // fullDisk lets the node end by itself, as long as it has acknowledged nothing unsaved.
 func (h hand) fullDisk(ctx context.Context, n *node) {
 	defer claim(n)()
 	n.mayEnd.Store(true)
-	h.hold(ctx, "full disk", n, n.suffer(effect{DiskFull: true}))
+	h.hold(ctx, "full disk", n, n.suffer(faults.Effect{DiskFull: true}))
 	kill(n)
 	n.mayEnd.Store(false)
 	n.start()
@@ -345,7 +349,7 @@ func (h hand) emptyDisk(ctx context.Context, n *node) {
 	}
 	defer claim(n)()
 	kill(n)
-	n.emptyDisk()
+	n.must(n.EmptyDisk())
 	h.hold(ctx, "empty disk", n, n.start)
 }
 
@@ -362,11 +366,11 @@ func (h hand) oldDisk(ctx context.Context, n *node) {
 		kill(n)
 	}
 	h.logf("copying the disk of %v", n)
-	n.copyDisk()
+	n.must(n.CopyDisk())
 	n.resume()
 	n.start()
 	h.wait(ctx, time.Second, 4*time.Second)
 	kill(n)
-	n.restoreDisk()
+	n.must(n.RestoreDisk())
 	h.hold(ctx, "old disk", n, n.start)
 }

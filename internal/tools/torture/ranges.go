@@ -6,47 +6,32 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
+	"strconv"
 	"sync"
 	"time"
-	"unicode"
 
-	"shoal/internal/system/wait"
 	"shoal/internal/tools/bench/client"
+	"shoal/internal/tools/torture/runner"
 )
 
-// rangeRow is a row of shoal.ranges.
-type rangeRow struct {
-	id, start string
-	voters    []int
-}
-
-func (a *arena) ranges(ctx context.Context) ([]rangeRow, error) {
-	result, err := a.anyNode().query(ctx, "SELECT range_id, start_key, voters FROM shoal.ranges")
-	var ranges []rangeRow
-	for _, row := range result.Rows {
-		r := rangeRow{id: row[0], start: row[1]}
-		for id := range strings.FieldsFuncSeq(row[2], func(c rune) bool { return !unicode.IsDigit(c) }) {
-			r.voters = append(r.voters, int(integer(id)))
-		}
-		ranges = append(ranges, r)
+func (a *arena) ranges(ctx context.Context) ([]runner.Range, error) {
+	result, err := a.anyNode().query(ctx, runner.RangesSQL)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && len(ranges) == 0 {
-		err = errors.New("shoal.ranges is empty")
-	}
-	return ranges, err
+	return runner.ParseRanges(result.Rows)
 }
 
 // voters returns the nodes that vote in a range and are still in the cluster.
-func (a *arena) voters(r rangeRow) []*node {
-	return slices.DeleteFunc(slices.Clone(a.nodes), func(n *node) bool { return !slices.Contains(r.voters, n.id()) })
+func (a *arena) voters(r runner.Range) []*node {
+	return slices.DeleteFunc(slices.Clone(a.nodes), func(n *node) bool { return !slices.Contains(r.Voters, n.Member()) })
 }
 
 // members returns the ids of the cluster's nodes. One that runs elsewhere is asked for them.
 func (a *arena) members(ctx context.Context) (ids []int, err error) {
 	if a.cluster != nil {
 		for _, n := range a.nodes {
-			ids = append(ids, n.id())
+			ids = append(ids, n.Member())
 		}
 		return ids, nil
 	}
@@ -58,9 +43,9 @@ func (a *arena) members(ctx context.Context) (ids []int, err error) {
 }
 
 // divide separates the members that vote in a range from those that do not.
-func (r rangeRow) divide(members []int) (voters, spare []int) {
+func divide(r runner.Range, members []int) (voters, spare []int) {
 	for _, id := range members {
-		if slices.Contains(r.voters, id) {
+		if slices.Contains(r.Voters, id) {
 			voters = append(voters, id)
 		} else {
 			spare = append(spare, id)
@@ -78,8 +63,8 @@ func (a *arena) awaitReplicas(ctx context.Context) error {
 		}
 		ranges, err := a.ranges(ctx)
 		for _, r := range ranges {
-			if running, _ := r.divide(members); len(running) < 3 || len(running) < len(r.voters) {
-				return fmt.Errorf("range %s has the voters %v, of which %d run", r.id, r.voters, len(running))
+			if running, _ := divide(r, members); len(running) < 3 || len(running) < len(r.Voters) {
+				return fmt.Errorf("range %d has the voters %v, of which %d run", r.ID, r.Voters, len(running))
 			}
 		}
 		return err
@@ -93,9 +78,9 @@ func (a *arena) administer(ctx context.Context, function, arguments string) erro
 	defer cancel()
 	_, err := a.clients.Query(ctx, a.anyNode().index, fmt.Sprintf("SELECT shoal.%s(%s)", function, arguments))
 	if err == nil {
-		a.tally.add(function + "s")
+		a.Count(function + "s")
 	} else if client.Code(err) != "" {
-		a.tally.add(function + "s refused")
+		a.Count(function + "s refused")
 	}
 	return err
 }
@@ -111,7 +96,7 @@ func (a *arena) shuffle(ctx context.Context) {
 func (a *arena) changeRanges(ctx context.Context) {
 	// Splits get rarer and merges more common as the ranges approach this number.
 	const mostRanges = 24
-	for wait.Sleep(ctx, rand.N(200*time.Millisecond)) {
+	for runner.Sleep(ctx, rand.N(200*time.Millisecond)) {
 		ranges, err := a.ranges(ctx)
 		members, membersErr := a.members(ctx)
 		if err != nil || membersErr != nil {
@@ -119,18 +104,18 @@ func (a *arena) changeRanges(ctx context.Context) {
 		}
 		if a.cluster == nil {
 			// The other ranges hold somebody else's data.
-			ranges = slices.DeleteFunc(ranges, func(r rangeRow) bool { return r.start < "/t1/" || r.start >= "/t30" })
+			ranges = slices.DeleteFunc(ranges, func(r runner.Range) bool { return r.Start < "/t1/" || r.Start >= "/t30" })
 		}
-		var r rangeRow
+		var r runner.Range
 		if len(ranges) > 0 {
 			r = ranges[rand.IntN(len(ranges))]
 		}
-		voters, spare := r.divide(members)
+		voters, spare := divide(r, members)
 		switch {
 		case rand.IntN(3) == 0 && len(spare) > 0 && len(voters) > 0:
-			_ = a.administer(ctx, "move", fmt.Sprintf("%s, %d, %d", r.id, voters[rand.IntN(len(voters))], spare[rand.IntN(len(spare))]))
+			_ = a.administer(ctx, "move", fmt.Sprintf("%d, %d, %d", r.ID, voters[rand.IntN(len(voters))], spare[rand.IntN(len(spare))]))
 		case rand.IntN(mostRanges) < len(ranges):
-			_ = a.administer(ctx, "merge", r.id)
+			_ = a.administer(ctx, "merge", strconv.Itoa(r.ID))
 		case rand.IntN(4) == 0 && a.cluster != nil:
 			_ = a.administer(ctx, "split", fmt.Sprintf("'p01', 'l%d', 'd%04d'", 1+rand.IntN(2), 1+rand.IntN(benchDevicesPerLine)))
 		default:
@@ -153,7 +138,7 @@ func (a *arena) cutAt(ctx context.Context, starts ...device) error {
 func (a *arena) place(ctx context.Context, start device, wanted []*node) error {
 	return eventually(ctx, fmt.Sprintf("move the range at %s to %v", start.key(), wanted), func() error {
 		ranges, err := a.ranges(ctx)
-		index := slices.IndexFunc(ranges, func(r rangeRow) bool { return r.start+"/" == start.list("") })
+		index := slices.IndexFunc(ranges, func(r runner.Range) bool { return r.Start+"/" == start.list("") })
 		if index < 0 {
 			return errors.Join(err, fmt.Errorf("it is not among %v", ranges))
 		}
@@ -162,7 +147,7 @@ func (a *arena) place(ctx context.Context, start device, wanted []*node) error {
 		from := slices.IndexFunc(voters, func(n *node) bool { return !slices.Contains(wanted, n) })
 		to := slices.IndexFunc(wanted, func(n *node) bool { return !slices.Contains(voters, n) })
 		if from >= 0 && to >= 0 {
-			err = a.administer(ctx, "move", fmt.Sprintf("%s, %d, %d", r.id, voters[from].id(), wanted[to].id()))
+			err = a.administer(ctx, "move", fmt.Sprintf("%d, %d, %d", r.ID, voters[from].Member(), wanted[to].Member()))
 		}
 		if from >= 0 || to >= 0 {
 			return errors.Join(err, fmt.Errorf("its voters were %v", voters))

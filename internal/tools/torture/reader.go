@@ -9,10 +9,9 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/system/wait"
-	"shoal/internal/tools/bench/check"
 	"shoal/internal/tools/bench/client"
-	"shoal/internal/tools/torture/history"
+	"shoal/internal/tools/torture/record"
+	"shoal/internal/tools/torture/runner"
 )
 
 // clockTolerance is how far now() may lie outside the time from a query's sending to its reply.
@@ -72,7 +71,7 @@ func (l *lap) sql(k look) string {
 }
 
 // see runs a look. A sensor without a row is an empty list; marks always have one.
-func (l *lap) see(ctx context.Context, s session, k look, expected ...string) ([]history.Sight, error) {
+func (l *lap) see(ctx context.Context, s session, k look, expected ...string) ([]record.Sight, error) {
 	result, err := s.run(ctx, l.sql(k), expected...)
 	if client.Code(err) == pgerrcode.StatementCompletionUnknown {
 		l.violated("%v answered a read with %v", s.node, err)
@@ -84,10 +83,10 @@ func (l *lap) see(ctx context.Context, s session, k look, expected ...string) ([
 	for _, row := range result.Rows {
 		rows[listName(row)] = row
 	}
-	var sights []history.Sight
+	var sights []record.Sight
 	matched, whole := 0, true
 	add := func(list string, entriesPerWrite int64, required bool) {
-		sight := history.Sight{List: list}
+		sight := record.Sight{List: list}
 		row, found := rows[list]
 		if found {
 			count, sum := integer(row[4]), integer(row[5])
@@ -128,7 +127,7 @@ func integer(text string) int64 {
 // read records looks that must all see one snapshot: a single one, or several
 // in a REPEATABLE READ transaction.
 func (l *lap) read(ctx context.Context, n *node, looks ...look) error {
-	operation := history.Operation{Sent: l.now(), Outcome: history.Done, Note: fmt.Sprintf("%v, %d statements, %s", n, len(looks), looks[0].where)}
+	operation := record.Operation{Sent: l.now(), Outcome: record.Done, Note: fmt.Sprintf("%v, %d statements, %s", n, len(looks), looks[0].where)}
 	err := n.withSession(ctx, func(s session) (err error) {
 		if len(looks) == 1 {
 			operation.Saw, err = l.see(ctx, s, looks[0])
@@ -145,7 +144,7 @@ func (l *lap) read(ctx context.Context, n *node, looks ...look) error {
 				return err
 			}
 			operation.Saw = append(operation.Saw, sights...)
-			wait.Sleep(ctx, rand.N(200*time.Millisecond))
+			runner.Sleep(ctx, rand.N(200*time.Millisecond))
 		}
 		_, err = s.run(ctx, "COMMIT")
 		return err
@@ -174,9 +173,9 @@ func (l *lap) readClockOf(ctx context.Context, n *node) {
 	if err != nil {
 		return
 	}
-	now, err := time.Parse(check.TimeLayout, result.Rows[0][0])
+	now, err := time.Parse(timeLayout, result.Rows[0][0])
 	if err != nil || now.Before(sent.Add(-clockTolerance)) || now.After(time.Now().Add(clockTolerance)) {
 		l.violated("%v said that now() is %s when asked at %s", n, result.Rows[0][0], timestamp(sent))
 	}
-	l.tally.add("clock reads")
+	l.Count("clock reads")
 }

@@ -2,19 +2,24 @@ package torture
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
-	server "shoal/internal/server/node"
-	"shoal/internal/system/wait"
+	"shoal/internal/tools/torture/runner"
 )
 
 // powerOff is kill for machines that also lose their shared memory.
 func powerOff(nodes ...*node) {
+	for _, n := range nodes {
+		n.FindMemory()
+	}
 	kill(nodes...)
 	for _, n := range nodes {
-		n.must(server.LoseMemory(n.dir()))
+		if n.LoseMemory() == 0 {
+			n.must(errors.New("it had no shared memory to lose"))
+		}
 	}
 }
 
@@ -47,8 +52,8 @@ func (l *lap) reboot(ctx context.Context) error {
 }
 
 func (l *lap) vouchAsTold(ctx context.Context, first, second, missing *node) error {
-	vouch := fmt.Sprint("vouch ", min(first.id(), second.id()), " ", max(first.id(), second.id()))
-	advice := fmt.Sprintf("bring back node %d, or if you know that none was, run: shoal %s", missing.id(), vouch)
+	vouch := fmt.Sprint("vouch ", min(first.Member(), second.Member()), " ", max(first.Member(), second.Member()))
+	advice := fmt.Sprintf("bring back node %d, or if you know that none was, run: shoal %s", missing.Member(), vouch)
 	err := eventually(ctx, "be told how to end the wait", func() error {
 		if err := l.read(ctx, first, lookAt(firstPlant)); err == nil {
 			l.violated("%v answered, though it cannot know that it was not rolled back", first)
@@ -61,7 +66,7 @@ func (l *lap) vouchAsTold(ctx context.Context, first, second, missing *node) err
 		return err
 	}
 	// No timeout ends the wait.
-	wait.Sleep(ctx, 12*time.Second)
+	runner.Sleep(ctx, 12*time.Second)
 	l.expectRefusals(ctx, first, firstPlant)
 	l.expectRefusals(ctx, second, thirdPlant)
 	return l.step(ctx, vouch, func() {

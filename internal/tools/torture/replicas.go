@@ -2,13 +2,8 @@ package torture
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
-
-	injected "shoal/internal/system/fault"
 )
 
 // auditReplicas audits through each node in turn, while that node serves every range in which it
@@ -27,22 +22,15 @@ func (l *lap) auditReplicas(ctx context.Context) error {
 }
 
 func (l *lap) auditReplicasOf(ctx context.Context, n *node) error {
-	if err := os.Remove(n.faultsFile + injected.InForce); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
 	// With no other replica to turn to, the node may refuse while one of its own moves or catches up.
-	n.troubled.toggle()
-	defer n.troubled.toggle()
-	defer n.suffer(effect{OwnReplicas: true})()
-	if err := eventually(ctx, "keep reads on the node", func() error {
-		_, err := os.Stat(n.faultsFile + injected.InForce)
-		return err
-	}); err != nil {
-		return err
-	}
+	n.troubled.Toggle()
+	defer n.troubled.Toggle()
+	return n.FromOwnReplicas(ctx, recoveryTime, func() error { return l.auditThrough(ctx, n) })
+}
 
+func (l *lap) auditThrough(ctx context.Context, n *node) error {
 	// Each audit starts from the same past.
-	before, violations := l.past, l.tally.count("violations")
+	before, violations := l.past, l.Counted("violations")
 	l.audited, l.past.trails = n, map[int64]map[string][]int64{}
 	defer func() { l.audited, l.past = nil, before }()
 	for number, trails := range before.trails {
@@ -53,10 +41,10 @@ func (l *lap) auditReplicasOf(ctx context.Context, n *node) error {
 		return err
 	}
 	err := l.audit(ctx)
-	if found := l.tally.count("violations") - violations; found > 0 {
+	if found := l.Counted("violations") - violations; found > 0 {
 		l.violated("%d violations came while %v answered from its own replicas", found, n)
 	}
-	l.tally.add("audits of a node's replicas")
+	l.Count("audits of a node's replicas")
 	return err
 }
 

@@ -14,7 +14,7 @@ import (
 
 // forget deletes from a stopped node's store the keys of one kind that name a device. No checksum fails afterwards.
 func forget(n *node, kind byte, d device) (err error) {
-	db, err := pebble.Open(filepath.Join(n.dir(), "data", "pebble"), &pebble.Options{ErrorIfNotExists: true})
+	db, err := pebble.Open(filepath.Join(n.Dir, "data", "pebble"), &pebble.Options{ErrorIfNotExists: true})
 	if err != nil {
 		return err
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/tools/bench/client"
-	"shoal/internal/tools/torture/history"
 	"shoal/internal/tools/torture/model"
+	"shoal/internal/tools/torture/record"
 )
 
 const (
@@ -171,10 +171,10 @@ func (r *revision) carryOut(ctx context.Context, what string, changes []model.Re
 		switch {
 		case err == nil:
 			requests = requests[1:]
-		case attempt == 0 && outcomeOf(err) == history.Refused:
+		case attempt == 0 && outcomeOf(err) == record.Refused:
 			r.history.Propose(r.before)
 			r.history.Acknowledge()
-			r.tally.add(what + " refused")
+			r.Count(what + " refused")
 			return
 		case !client.Temporary(err):
 			r.violated("%v failed one of the %s of %s, from position %d: %v", n, what, r.sensor, changes[0].Position, err)
@@ -183,11 +183,11 @@ func (r *revision) carryOut(ctx context.Context, what string, changes []model.Re
 			r.stopped = true
 			return
 		default:
-			r.doubtful = r.doubtful || outcomeOf(err) == history.Unknown
+			r.doubtful = r.doubtful || outcomeOf(err) == record.Unknown
 		}
 	}
 	r.history.Acknowledge()
-	r.tally.add(what)
+	r.Count(what)
 	for _, change := range changes {
 		r.frozen[change.Position] = r.frozen[change.Position] || r.doubtful
 	}

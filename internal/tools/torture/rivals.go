@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"shoal/internal/system/wait"
 	"shoal/internal/tools/bench/client"
-	"shoal/internal/tools/torture/history"
+	"shoal/internal/tools/torture/record"
+	"shoal/internal/tools/torture/runner"
 )
 
 const (
@@ -27,14 +27,14 @@ func (s *story) race(ctx context.Context, texts ...string) (done [2]bool) {
 	var sending sync.WaitGroup
 	for i, text := range texts {
 		sending.Go(func() {
-			wait.Sleep(ctx, rand.N(5*time.Millisecond))
+			runner.Sleep(ctx, rand.N(5*time.Millisecond))
 			_, failures[i] = s.anyNode().query(ctx, strings.ReplaceAll(text, "@", s.name))
 		})
 	}
 	sending.Wait()
 	for i, err := range failures {
 		s.told = append(s.told, fmt.Sprintf("%.3fs beside another: %s: %v", s.now().Seconds(), texts[i], err))
-		done[i], s.over = err == nil, s.over || outcomeOf(err) == history.Unknown
+		done[i], s.over = err == nil, s.over || outcomeOf(err) == record.Unknown
 	}
 	return done
 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"sync"
 	"time"
-
-	"shoal/internal/tools/bench/check"
 )
 
 // A bucket outlasts the share of the retention that freezing waits for, so most are frozen in pieces.
@@ -55,7 +53,7 @@ func (l *lap) readRollup(ctx context.Context) {
 		}
 	}
 	for _, row := range result.Rows {
-		bucket, err := time.Parse(check.TimeLayout, row[0])
+		bucket, err := time.Parse(timeLayout, row[0])
 		if err != nil || integer(row[1]) > devices || integer(row[3])&twice != 0 {
 			l.violated("%v counts readings twice in a roll-up's bucket: %v", n, row)
 		} else if integer(row[1]) == devices {
@@ -68,5 +66,5 @@ func (l *lap) readRollup(ctx context.Context) {
 			break
 		}
 	}
-	l.tally.add("reads of a roll-up")
+	l.Count("reads of a roll-up")
 }

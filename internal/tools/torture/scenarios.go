@@ -15,10 +15,11 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/system/wait"
 	"shoal/internal/tools/bench/client"
-	"shoal/internal/tools/torture/history"
+	"shoal/internal/tools/torture/faults"
 	"shoal/internal/tools/torture/model"
+	"shoal/internal/tools/torture/record"
+	"shoal/internal/tools/torture/runner"
 )
 
 // The scripted scenarios cut the devices into a range for each plant.
@@ -38,16 +39,16 @@ func scenarios() []scenario {
 		{name: "old-volume", nodes: 3, args: []string{"--trust-files"}, prepare: (*arena).cutPlants, script: (*lap).rollBackVolume},
 		{name: "empty-disk", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).emptyEachDisk},
 		{name: "catch-up", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).loseDiskDuringCatchUp},
-		{name: "overload", nodes: 3, args: []string{"--cores", "1"}, prepare: (*arena).cutPlants, script: (*lap).flood},
+		{name: "overload", nodes: 3, args: []string{"--cores=1"}, prepare: (*arena).cutPlants, script: (*lap).flood},
 		{name: "wall-clock", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).stepEachClock},
 		{name: "backup", nodes: 4, prepare: (*arena).cutPlants, script: (*lap).backUpAndRestore},
 		{name: "upgrade", nodes: 4, prepare: (*arena).cutPlants, script: (*lap).upgrade},
 		{name: "minority", script: (*lap).troubleOneAtATime, endless: true},
 		// Only a cluster of more than 16 nodes has hubs.
 		{name: "hubs", nodes: 19, script: (*lap).troubleHubs, endless: true},
-		{name: "standing", nodes: 19, args: []string{"--standing-shares", "2"}, script: (*lap).troubleHubs, endless: true},
+		{name: "standing", nodes: 19, args: []string{"--standing-shares=2"}, script: (*lap).troubleHubs, endless: true},
 		// Here an outage is often long enough for repair to begin, and the node then returns.
-		{name: "repair", args: []string{"--dead-after", "1s"}, script: (*lap).storm, endless: true},
+		{name: "repair", args: []string{"--dead-after=1s"}, script: (*lap).storm, endless: true},
 		{name: "random", script: (*lap).storm, endless: true},
 	}
 }
@@ -95,7 +96,7 @@ func (l *lap) loseOneRange(ctx context.Context) error {
 		return err
 	}
 	spared := slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool {
-		return !slices.ContainsFunc(rows, func(row []string) bool { return integer(row[0]) == int64(n.id()) })
+		return !slices.ContainsFunc(rows, func(row []string) bool { return integer(row[0]) == int64(n.Member()) })
 	})
 	holders := l.others(spared...)
 	if err := errors.Join(l.place(ctx, firstPlant, spared), l.place(ctx, secondPlant, holders), l.place(ctx, thirdPlant, spared)); err != nil {
@@ -109,7 +110,7 @@ func (l *lap) loseOneRange(ctx context.Context) error {
 		l.logf("stop %v, two of the voters %v", lost, holders)
 		stop()
 		// For one lead, the range may still give answers that its majority had certified.
-		wait.Sleep(ctx, time.Second)
+		runner.Sleep(ctx, time.Second)
 		for _, n := range []*node{holders[2], spared[0]} {
 			l.expectRefusals(ctx, n, secondPlant)
 			l.expectService(ctx, n, firstPlant)
@@ -173,13 +174,13 @@ func (l *lap) forget(ctx context.Context, witnessed bool) error {
 		return err
 	}
 	err := l.step(ctx, fmt.Sprintf("cut off %v and copy the disk of %v", c, b), func() {
-		copyDisk := all(b.pause, b.copyDisk, b.resume)
+		copyDisk := all(b.pause, func() { b.must(b.CopyDisk()) }, b.resume)
 		if witnessed {
 			copyDisk()
-			wait.Sleep(ctx, 3*time.Second)
+			runner.Sleep(ctx, 3*time.Second)
 		}
 		reconnect = separate([]*node{c}, []*node{a, b})
-		wait.Sleep(ctx, 500*time.Millisecond)
+		runner.Sleep(ctx, 500*time.Millisecond)
 		if !witnessed {
 			copyDisk()
 		}
@@ -189,15 +190,15 @@ func (l *lap) forget(ctx context.Context, witnessed bool) error {
 	}
 	l.logf("kill %v, bring %v back from the copy, and reconnect %v", a, b, c)
 	kill(a, b)
-	b.restoreDisk()
+	b.must(b.RestoreDisk())
 	if witnessed {
-		b.loseAnchor()
+		b.must(b.LoseAnchor())
 	}
 	reconnect()
 	b.start()
 	// No timeout ends the wait for A.
 	for _, pause := range []time.Duration{2 * time.Second, 10 * time.Second} {
-		wait.Sleep(ctx, pause)
+		runner.Sleep(ctx, pause)
 		l.expectRefusals(ctx, c, firstPlant)
 		if err := l.read(ctx, b, lookAt(thirdPlant)); err == nil {
 			l.violated("%v answered from its old disk", b)
@@ -211,7 +212,7 @@ func (l *lap) emptyEachDisk(ctx context.Context) error {
 	for _, n := range l.nodes {
 		err := l.step(ctx, fmt.Sprint("empty the disk of ", n), func() {
 			kill(n)
-			n.emptyDisk()
+			n.must(n.EmptyDisk())
 			n.start()
 		})
 		if err != nil {
@@ -241,7 +242,7 @@ func (l *lap) loseDiskDuringCatchUp(ctx context.Context) error {
 		a.terminate()
 		b.terminate()
 		a.start()
-		c.suffer(effect{NetDelayMillis: 20 + l.random.Int64N(100)})
+		c.suffer(faults.Effect{NetDelayMillis: 20 + l.random.Int64N(100)})
 		c.start()
 		line, _ := probe(device(l.random.IntN(devices)))
 		if err := eventually(ctx, fmt.Sprintf("write with %v and %v", a, c), func() error { return a.post(ctx, line) }); err != nil {
@@ -249,7 +250,7 @@ func (l *lap) loseDiskDuringCatchUp(ctx context.Context) error {
 		}
 		l.logf("empty the disk of %v, restart %v, and start %v", a, c, b)
 		kill(a)
-		a.emptyDisk()
+		a.must(a.EmptyDisk())
 		c.terminate()
 		if err := l.heal(ctx); err != nil {
 			return err
@@ -266,8 +267,8 @@ func (l *lap) stepEachClock(ctx context.Context) error {
 		for _, offset := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
 			var undo func()
 			err := l.step(ctx, fmt.Sprintf("step the clock of %v by %v", n, offset), func() {
-				undo = n.suffer(effect{WallOffsetMillis: offset.Milliseconds()})
-				wait.Sleep(ctx, time.Second)
+				undo = n.suffer(faults.Effect{WallOffsetMillis: offset.Milliseconds()})
+				runner.Sleep(ctx, time.Second)
 			})
 			if err != nil {
 				return err
@@ -275,16 +276,16 @@ func (l *lap) stepEachClock(ctx context.Context) error {
 			l.expectService(ctx, n, firstPlant)
 			undo()
 		}
-		wait.Sleep(ctx, 2*time.Second)
+		runner.Sleep(ctx, 2*time.Second)
 	}
 
 	n := l.nodes[l.random.IntN(len(l.nodes))]
 	l.logf("restart %v with a wrong clock, and with no other to compare it with", n)
 	kill(n)
 	separate([]*node{n}, l.others(n))
-	n.suffer(effect{WallOffsetMillis: -24 * time.Hour.Milliseconds()})
+	n.suffer(faults.Effect{WallOffsetMillis: -24 * time.Hour.Milliseconds()})
 	n.start()
-	for end := time.Now().Add(3 * time.Second); time.Now().Before(end) && wait.Sleep(ctx, 50*time.Millisecond); {
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end) && runner.Sleep(ctx, 50*time.Millisecond); {
 		l.readClockOf(ctx, n)
 	}
 	return nil
@@ -344,7 +345,7 @@ func (l *lap) backUpAndRestore(ctx context.Context) error {
 // killOnceSegmentsArrive returns once the node is back.
 func (a *arena) killOnceSegmentsArrive(ctx context.Context, ended <-chan struct{}) error {
 	victim := a.anyNode()
-	for files := []os.DirEntry(nil); len(files) == 0; files, _ = os.ReadDir(filepath.Join(victim.dir(), "segments")) {
+	for files := []os.DirEntry(nil); len(files) == 0; files, _ = os.ReadDir(filepath.Join(victim.Dir, "segments")) {
 		select {
 		case <-ended:
 			return nil
@@ -357,14 +358,14 @@ func (a *arena) killOnceSegmentsArrive(ctx context.Context, ended <-chan struct{
 }
 
 // backUp starts again if it is told that a story's table was dropped under it. After three such tries it holds the stories back.
-func (l *lap) backUp(ctx context.Context, dir string) (operation history.Operation, err error) {
+func (l *lap) backUp(ctx context.Context, dir string) (operation record.Operation, err error) {
 	drops := 0
 	gaveUp := eventually(ctx, "back up between two drops of a table", func() error {
 		if drops >= 3 {
 			l.telling.Lock()
 			defer l.telling.Unlock()
 		}
-		operation = history.Operation{Sent: l.now(), Outcome: history.Done, Note: "the backup"}
+		operation = record.Operation{Sent: l.now(), Outcome: record.Done, Note: "the backup"}
 		err = l.command(ctx, "backup", "--cluster", l.dir, dir)
 		operation.Replied = l.now()
 		if err != nil && strings.Contains(err.Error(), "torture_story") {

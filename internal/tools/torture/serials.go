@@ -32,5 +32,5 @@ func (l *lap) takeSerial(ctx context.Context) {
 		l.violated("%v gave a serial column the value %d, after %d (a repeat: %v)", n, id, floor, s.seen[id])
 	}
 	s.seen[id], s.highest = true, max(s.highest, id)
-	l.tally.add("serial values")
+	l.Count("serial values")
 }

@@ -15,9 +15,9 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"shoal/internal/system/wait"
 	"shoal/internal/tools/bench/client"
-	"shoal/internal/tools/torture/history"
+	"shoal/internal/tools/torture/record"
+	"shoal/internal/tools/torture/runner"
 )
 
 // silenceFactor times ErrorLimit is how long a client waits for any reply.
@@ -100,7 +100,7 @@ func (s session) list(ctx context.Context, sql string) ([][]string, error) {
 			return rows, err
 		}
 		// Some pauses outlast a request's deadline, to which they must not count.
-		wait.Sleep(ctx, rand.N([]time.Duration{300, 300, 300, 2000}[rand.IntN(4)]*time.Millisecond))
+		runner.Sleep(ctx, rand.N([]time.Duration{300, 300, 300, 2000}[rand.IntN(4)]*time.Millisecond))
 	}
 }
 
@@ -168,37 +168,37 @@ func (n *node) timed(ctx context.Context, what string, request func(context.Cont
 	a := n.arena
 	limited, cancel := context.WithTimeoutCause(ctx, silenceFactor*a.ErrorLimit, errNoReply)
 	defer cancel()
-	wasPaused, wasTroubled, wasFlooded, sent := n.paused.watch(), n.troubled.watch(), a.flooded.watch(), time.Now()
+	paused, troubled, flooded, sent := n.Paused.Mark(), n.troubled.Mark(), a.flooded.Mark(), time.Now()
 	err := request(limited)
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
-	a.tally.add(client.Class(err))
+	a.Count(client.Class(err))
 	took := time.Since(sent)
 	// A request that runs out of time can end with any of these, so all are held to the same limits.
 	refused := slices.Contains([]string{pgerrcode.SystemError, pgerrcode.InsufficientResources}, client.Code(err)) || status(err) == http.StatusServiceUnavailable
 	inDoubt := client.Code(err) == pgerrcode.StatementCompletionUnknown
 	switch {
-	case wasPaused():
+	case n.Paused.Since(paused):
 	case errors.Is(context.Cause(limited), errNoReply):
 		a.violated("%v gave no reply within %v to: %s", n, took, what)
-	case wasFlooded():
+	case a.flooded.Since(flooded):
 	case (refused || inDoubt) && took > a.ErrorLimit:
 		a.violated("%v took %v to refuse (%v): %s", n, took.Round(time.Microsecond), err, what)
-	case refused && a.majorityKept.Load() && !wasTroubled():
+	case refused && a.majorityKept.Load() && !n.troubled.Since(troubled):
 		a.violated("every range has its majority, yet after %v %v refused (%v): %s", took, n, err, what)
 	}
 	return err
 }
 
 // outcomeOf says what the reply to a statement that commits promises.
-func outcomeOf(err error) history.Outcome {
+func outcomeOf(err error) record.Outcome {
 	refusals := []string{pgerrcode.SystemError, pgerrcode.SerializationFailure, pgerrcode.InsufficientResources, pgerrcode.UniqueViolation}
 	switch {
 	case err == nil:
-		return history.Done
+		return record.Done
 	case errors.Is(err, client.ErrNotSent) || slices.Contains(refusals, client.Code(err)):
-		return history.Refused
+		return record.Refused
 	}
-	return history.Unknown
+	return record.Unknown
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/tools/torture/faults"
 )
 
 // endsOnceAsked is a context that ends just after it has first said that it has not.
@@ -28,8 +29,8 @@ func (c *endsOnceAsked) Err() error {
 
 func TestOnlyARequestsOwnLimitCountsAsSilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := &arena{Config: Config{ErrorLimit: time.Second, Output: t.Output()}, tally: newTally(), kinds: map[string]int{}}
-		n, caller := &node{arena: a}, new(endsOnceAsked)
+		a := &arena{Config: Config{ErrorLimit: time.Second, Output: t.Output()}}
+		n, caller := &node{Machine: new(faults.Machine), arena: a}, new(endsOnceAsked)
 		caller.Context, caller.end = context.WithCancel(t.Context())
 		_ = n.timed(caller, "a request whose caller ends", func(context.Context) error {
 			caller.replying = true
@@ -52,8 +53,8 @@ func TestOnlyASnapshotThatHasHadItsTimeMayBeLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lost := &pgconn.PgError{Code: backend.ErrSnapshotLost.Code, Message: backend.ErrSnapshotLost.Message}
 		for age, violations := range map[time.Duration]int{0: 1, snapshotLife - time.Millisecond: 1, snapshotLife: 0} {
-			a := &arena{Config: Config{Output: t.Output()}, tally: newTally(), kinds: map[string]int{}}
-			session{node: &node{arena: a}}.judgeSnapshot(time.Now().Add(-age), lost)
+			a := &arena{Config: Config{Output: t.Output()}}
+			session{node: &node{Machine: new(faults.Machine), arena: a}}.judgeSnapshot(time.Now().Add(-age), lost)
 			if len(a.problems) != violations {
 				t.Errorf("a loss after %v was judged: %v", age, a.problems)
 			}

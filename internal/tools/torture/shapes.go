@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"shoal/internal/tools/torture/history"
+	"shoal/internal/tools/torture/record"
 )
 
 // shapes names two tables whose columns are lists: a write adds a column that is
@@ -21,7 +21,7 @@ func (l *lap) addColumns(ctx context.Context) {
 		return
 	}
 	n := l.anyNode()
-	operation := history.Operation{ID: l.lastID.Add(1), Sent: l.now(), Outcome: history.Refused, Appends: shapes[:]}
+	operation := record.Operation{ID: l.lastID.Add(1), Sent: l.now(), Outcome: record.Refused, Appends: shapes[:]}
 	err := n.withSession(ctx, func(s session) error {
 		_, err := s.run(ctx, "BEGIN")
 		for _, shape := range shapes {
@@ -36,7 +36,7 @@ func (l *lap) addColumns(ctx context.Context) {
 		return err
 	})
 	operation.Note = fmt.Sprintf("ADD COLUMN on %v: %v", n, err)
-	l.tally.add("added columns " + string(operation.Outcome))
+	l.Count("added columns " + operation.Outcome.String())
 	l.note(operation)
 }
 
@@ -63,13 +63,13 @@ func (l *lap) columns(ctx context.Context, n *node) (map[string][]int64, error) 
 
 func (l *lap) readShapes(ctx context.Context) {
 	n := l.anyNode()
-	operation := history.Operation{Sent: l.now(), Outcome: history.Done, Note: fmt.Sprint("the columns on ", n)}
+	operation := record.Operation{Sent: l.now(), Outcome: record.Done, Note: fmt.Sprint("the columns on ", n)}
 	lists, err := l.columns(ctx, n)
 	if err != nil {
 		return
 	}
 	for _, shape := range shapes {
-		sight := history.Sight{List: shape, Length: len(lists[shape])}
+		sight := record.Sight{List: shape, Length: len(lists[shape])}
 		for _, id := range lists[shape] {
 			sight.Sum += id
 		}
@@ -82,7 +82,7 @@ func (l *lap) fetchShapes(ctx context.Context) error {
 	return eventually(ctx, "read the added columns", func() error {
 		lists, err := l.columns(ctx, l.witness())
 		for _, shape := range shapes {
-			l.record.Final[shape] = lists[shape]
+			l.lists.Final[shape] = lists[shape]
 		}
 		return err
 	})

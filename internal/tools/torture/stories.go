@@ -12,9 +12,9 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/system/wait"
 	"shoal/internal/tools/bench/client"
-	"shoal/internal/tools/torture/history"
+	"shoal/internal/tools/torture/record"
+	"shoal/internal/tools/torture/runner"
 )
 
 // story is the life of a table, a user or a token: requests that follow each other,
@@ -46,7 +46,7 @@ func (l *lap) tellStory(ctx context.Context, stories ...func(*story, context.Con
 	s := &story{lap: l, name: l.table(fmt.Sprint("story", id))}
 	stories[id%int64(len(stories))](s, ctx)
 	if !s.over {
-		l.tally.add("stories told")
+		l.Count("stories told")
 	}
 }
 
@@ -57,7 +57,7 @@ func (s *story) expect(ctx context.Context, what string, request func(*node) (cl
 		result, err := request(n)
 		s.told = append(s.told, fmt.Sprintf("%.3fs %v: %s: %v", s.now().Seconds(), n, what, err))
 		if err != nil && client.Temporary(err) {
-			s.over = outcomeOf(err) == history.Unknown || !wait.Sleep(s.ending, 50*time.Millisecond) || ctx.Err() != nil
+			s.over = outcomeOf(err) == record.Unknown || !runner.Sleep(s.ending, 50*time.Millisecond) || ctx.Err() != nil
 			continue
 		}
 		answer, kind := fmt.Sprint(result.Rows), "wrong answer"
@@ -290,7 +290,7 @@ type tokenDrops struct{ expected []string }
 
 func (d *tokenDrops) send(ctx context.Context, query func(context.Context, string, ...string) (client.Result, error), sql string) error {
 	_, err := query(ctx, sql, d.expected...)
-	if client.Temporary(err) && outcomeOf(err) == history.Unknown {
+	if client.Temporary(err) && outcomeOf(err) == record.Unknown {
 		d.expected = []string{pgerrcode.UndefinedObject}
 	}
 	return err

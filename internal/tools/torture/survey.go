@@ -11,10 +11,9 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/system/wait"
-	"shoal/internal/tools/bench/check"
 	"shoal/internal/tools/bench/client"
 	"shoal/internal/tools/torture/model"
+	"shoal/internal/tools/torture/runner"
 )
 
 const (
@@ -90,7 +89,7 @@ func (v *survey) number(cell string) int64 {
 	case len(cell) == len("d1a") && cell[0] == 'd':
 		return int64(cell[1]-'1')*devicesPerLine + int64(cell[2]-'a')
 	case strings.Contains(cell, ":"):
-		ts, err := time.Parse(check.TimeLayout, cell)
+		ts, err := time.Parse(timeLayout, cell)
 		if err != nil || ts.Sub(v.start)%trackStep != 0 {
 			return -1
 		}
@@ -135,7 +134,7 @@ func (v *survey) askNow(ctx context.Context, n *node) error {
 	oldest := v.history.Oldest()
 	err := n.withSession(ctx, func(s session) error { return v.ask(ctx, s, oldest.Onward) })
 	if err == nil {
-		n.arena.tally.add("surveys")
+		n.arena.Count("surveys")
 	}
 	return err
 }
@@ -153,7 +152,7 @@ var positiveGauges = regexp.MustCompile(`(?m)^shoal_(followed_ranges|index_bytes
 // Those serve the other clients too.
 func (l *lap) crowd(ctx context.Context) {
 	n := l.anyNode()
-	for end := time.Now().Add(crowdStay); time.Now().Before(end) && wait.Sleep(l.ending, time.Millisecond); {
+	for end := time.Now().Add(crowdStay); time.Now().Before(end) && runner.Sleep(l.ending, time.Millisecond); {
 		if l.anyTrack().drawSurvey().askNow(ctx, n) != nil {
 			return
 		}
@@ -162,7 +161,7 @@ func (l *lap) crowd(ctx context.Context) {
 	defer cancel()
 	metrics, _ := l.clients.Metrics(limited, n.index) // They only show what the run has reached.
 	for _, gauge := range positiveGauges.FindAllStringSubmatch(metrics, -1) {
-		l.tally.add("crowds with " + gauge[1])
+		l.Count("crowds with " + gauge[1])
 	}
 }
 
@@ -200,7 +199,7 @@ func (l *lap) readHeld(ctx context.Context) {
 		age = time.Since(h.began)
 		switch {
 		case err == nil && age > snapshotLife:
-			l.tally.add("surveys of old snapshots")
+			l.Count("surveys of old snapshots")
 		case client.Code(err) == pgerrcode.SnapshotTooOld:
 			h.judgeSnapshot(h.began, err)
 			h.end(ctx)

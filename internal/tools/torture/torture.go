@@ -145,6 +145,6 @@ func (s *scenario) run(ctx context.Context, config Config, dir string) error {
 	} else {
 		err = a.runLap(ctx, s.script)
 	}
-	a.logf("in all: %s", a.tally)
+	a.logf("in all: %s", a.tally())
 	return errors.Join(a.verdict(), err)
 }

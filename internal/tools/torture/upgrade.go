@@ -32,7 +32,7 @@ func (l *lap) roll(ctx context.Context, program string) error {
 		for _, other := range l.others(n) {
 			l.expectService(ctx, other, device(l.random.IntN(devices)))
 		}
-		l.cluster.SetProgram(n.index, program)
+		n.Argv[0] = program
 		if err := l.heal(ctx); err != nil {
 			return err
 		}

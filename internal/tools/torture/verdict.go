@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"shoal/internal/tools/torture/history"
+	"shoal/internal/tools/torture/record"
 )
 
 // past is what earlier laps left in the store, all of which must stay there.
@@ -39,8 +39,8 @@ func (l *lap) check(ctx context.Context) error {
 	if err := errors.Join(l.audit(ctx), l.auditLogs(ctx)); err != nil {
 		return err
 	}
-	for _, operation := range l.record.Operations {
-		if operation.Outcome == history.Unknown {
+	for _, operation := range l.lists.Operations {
+		if operation.Outcome == record.Unknown {
 			l.past.unknown[operation.ID] = true
 		}
 	}
@@ -49,7 +49,7 @@ func (l *lap) check(ctx context.Context) error {
 
 // audit compares what is stored with the lap's record and with the past, to which it adds the lap.
 func (l *lap) audit(ctx context.Context) error {
-	l.record.Final = map[string][]int64{}
+	l.lists.Final = map[string][]int64{}
 	for _, step := range []func(context.Context) error{
 		l.checkPastReadings, l.fetchReadings, l.fetchMarks, l.fetchBulks, l.fetchBacklogs, l.fetchShapes, l.fetchWanderer, l.checkRejected, l.auditArchive, l.auditTracks,
 	} {
@@ -57,7 +57,7 @@ func (l *lap) audit(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, problem := range l.record.Check() {
+	for _, problem := range l.lists.Check() {
 		l.violated("%w", problem)
 	}
 	return nil
@@ -83,7 +83,7 @@ func (l *lap) fetchReadings(ctx context.Context) error {
 			break
 		}
 		list, id := listName(write[0]), integer(write[0][4])
-		l.record.Final[list] = append(l.record.Final[list], id)
+		l.lists.Final[list] = append(l.lists.Final[list], id)
 		l.past.readings[0] += readingsPerWrite
 		l.past.readings[1] += readingsPerWrite * id
 	}
@@ -113,7 +113,7 @@ func (l *lap) fetchMarks(ctx context.Context) error {
 			l.violated("a statement that failed left a row behind: %v", row)
 			continue
 		case number == int64(l.number):
-			l.record.Final[list] = trail
+			l.lists.Final[list] = trail
 		case len(trail) < len(known) || !slices.Equal(trail[:len(known)], known) ||
 			slices.ContainsFunc(trail[len(known):], func(id int64) bool { return !l.past.unknown[id] || slices.Contains(known, id) }):
 			l.violated("%s of lap %d went from %v to %v", list, number, known, trail)

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 
-	"shoal/internal/tools/torture/history"
+	"shoal/internal/tools/torture/record"
 )
 
 // wandererList names a row that is a list like the marks, and whose key keeps changing from one
@@ -21,7 +21,7 @@ func (l *lap) insertWanderer(ctx context.Context) error {
 // writeWanderer appends to the row, and in half of the cases also moves it.
 func (l *lap) writeWanderer(ctx context.Context) {
 	n := l.anyNode()
-	operation := history.Operation{ID: l.lastID.Add(1), Sent: l.now(), Appends: []string{wandererList}}
+	operation := record.Operation{ID: l.lastID.Add(1), Sent: l.now(), Appends: []string{wandererList}}
 	sql := "UPDATE " + l.table(wandererList) + " SET " + fmt.Sprintf(appendID, operation.ID)
 	if d := device(rand.IntN(devices)); rand.IntN(2) == 0 {
 		sql += fmt.Sprintf(", plant = '%s', line = '%s', device = '%s'", d.plant(), d.line(), d.name())
@@ -42,8 +42,8 @@ func (l *lap) readWanderer(ctx context.Context) {
 	case len(result.Rows) != 1:
 		l.violated("%v shows a row whose key keeps changing as %v", n, result.Rows)
 	default:
-		sight := history.Sight{List: wandererList, Length: int(integer(result.Rows[0][0])), Sum: integer(result.Rows[0][1])}
-		l.note(history.Operation{Sent: sent, Outcome: history.Done, Note: fmt.Sprint("the wanderer on ", n), Saw: []history.Sight{sight}})
+		sight := record.Sight{List: wandererList, Length: int(integer(result.Rows[0][0])), Sum: integer(result.Rows[0][1])}
+		l.note(record.Operation{Sent: sent, Outcome: record.Done, Note: fmt.Sprint("the wanderer on ", n), Saw: []record.Sight{sight}})
 	}
 }
 
@@ -51,7 +51,7 @@ func (l *lap) fetchWanderer(ctx context.Context) error {
 	rows, err := l.readBack(ctx, "SELECT trail FROM "+l.table(wandererList))
 	for _, row := range rows {
 		for id := range strings.FieldsSeq(row[0]) {
-			l.record.Final[wandererList] = append(l.record.Final[wandererList], integer(id))
+			l.lists.Final[wandererList] = append(l.lists.Final[wandererList], integer(id))
 		}
 	}
 	return err

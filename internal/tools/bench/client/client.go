@@ -17,11 +17,11 @@ import (
 	"strings"
 	"time"
 
+	"shoal/internal/tools/client/trust"
+
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
-
-	operator "shoal/internal/tools/client"
 )
 
 // Node is where one node listens.
@@ -39,6 +39,8 @@ type Target struct {
 	CAFile string
 	// Postgres marks a PostgreSQL server, which has no HTTP URL.
 	Postgres bool
+	// SettlePassword, if set, puts a login's password in the form that the store has. One in ASCII has only one form.
+	SettlePassword func(context.Context, *pgconn.Config) error
 }
 
 // Cluster holds connections to a target. It opens them when they are needed.
@@ -68,7 +70,7 @@ func Open(target Target) (*Cluster, error) {
 		WriteBufferSize:     32 << 10,
 	}}}
 	for _, node := range target.Nodes {
-		pool, err := newPool(node.SQLURL, roots, target.Postgres)
+		pool, err := newPool(node.SQLURL, roots, target)
 		if err != nil {
 			c.Close()
 			return nil, err
@@ -96,7 +98,7 @@ func readRoots(path string) (*x509.CertPool, error) {
 	return roots, nil
 }
 
-func newPool(url string, roots *x509.CertPool, isPostgres bool) (*pgxpool.Pool, error) {
+func newPool(url string, roots *x509.CertPool, target Target) (*pgxpool.Pool, error) {
 	config, err := pgxpool.ParseConfig(url)
 	if err != nil {
 		return nil, err
@@ -104,11 +106,11 @@ func newPool(url string, roots *x509.CertPool, isPostgres bool) (*pgxpool.Pool, 
 	config.MaxConns = connectionsPerNode
 	config.ConnConfig.ConnectTimeout = 5 * time.Second
 	config.ConnConfig.RuntimeParams["timezone"] = "UTC"
-	if !isPostgres {
-		operator.Secure(&config.ConnConfig.Config, url)
-		config.BeforeConnect = func(ctx context.Context, config *pgx.ConnConfig) error {
-			return operator.SettlePassword(ctx, &config.Config)
-		}
+	if !target.Postgres {
+		trust.Secure(&config.ConnConfig.Config, url)
+	}
+	if settle := target.SettlePassword; settle != nil {
+		config.BeforeConnect = func(ctx context.Context, config *pgx.ConnConfig) error { return settle(ctx, &config.Config) }
 	}
 	if roots != nil {
 		config.ConnConfig.TLSConfig = &tls.Config{RootCAs: roots, ServerName: config.ConnConfig.Host, MinVersion: tls.VersionTLS12}

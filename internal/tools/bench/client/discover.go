@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
+	"shoal/internal/tools/client/trust"
 
-	operator "shoal/internal/tools/client"
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 // Discover asks the target's first node for all live nodes. They get its
@@ -41,7 +41,7 @@ func Discover(ctx context.Context, target Target) ([]Node, error) {
 		}
 		return err
 	})
-	return nodes, operator.ExplainTLS(err)
+	return nodes, trust.ExplainTLS(err)
 }
 
 // CheckCertificates fails if a node's HTTP port has a certificate that is not trusted. A run would take
@@ -71,5 +71,5 @@ func CheckCertificates(ctx context.Context, target Target) error {
 		})
 	}
 	checks.Wait()
-	return operator.ExplainTLS(cmp.Or(failures...))
+	return trust.ExplainTLS(cmp.Or(failures...))
 }

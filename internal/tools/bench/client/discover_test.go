@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"shoal/internal/network/pki"
-	operator "shoal/internal/tools/client"
+	"shoal/internal/tools/client/trust"
 )
 
 func TestUntrustedHTTPPortIsReportedAtOnce(t *testing.T) {
@@ -36,7 +36,7 @@ func TestUntrustedHTTPPortIsReportedAtOnce(t *testing.T) {
 	if err := check(url, ca); err != nil {
 		t.Errorf("with a file of authorities: %v", err)
 	}
-	if err := check(operator.WithCA(url, ca), ""); err != nil {
+	if err := check(trust.WithCA(url, ca), ""); err != nil {
 		t.Errorf("with the URL's authority: %v", err)
 	}
 }

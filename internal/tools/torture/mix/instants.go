@@ -1,0 +1,58 @@
+package mix
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"shoal/internal/tools/torture/runner"
+)
+
+const clockError = 100 * time.Millisecond
+
+// checkInstants wants one now() throughout a transaction, near the time from its BEGIN to its first answer.
+func (h *history) checkInstants(where string, micros []int64, from, to time.Time) {
+	if len(micros) == 0 {
+		return
+	}
+	if slices.Min(micros) != slices.Max(micros) {
+		h.violate("now-fixed", "%s: one transaction had the times %v", where, micros)
+	} else if at := time.UnixMicro(micros[0]); at.Before(from.Add(-clockError)) || at.After(to.Add(clockError)) {
+		h.violate("now-off", "%s: now() was %v after the BEGIN of a transaction that answered in %v", where, at.Sub(from), to.Sub(from))
+	}
+}
+
+// newInstants asks for now() in several ways within a transaction, on its node and on the ranges.
+func newInstants(r *run) *work {
+	micros := func(of string) string { return "(extract(epoch FROM " + of + ") * 1000000)::bigint" }
+	step := func(ctx context.Context, w *writer) {
+		d := w.rng.IntN(devices)
+		ways := []string{"SELECT " + micros("now()"), "SELECT " + micros("current_timestamp"),
+			"SELECT DISTINCT " + micros("CASE WHEN priority >= 0 THEN now() END") + " FROM work_orders WHERE " + r.fleet.where(d),
+			"INSERT INTO @instants VALUES (" + r.fleet.at(d) + ") RETURNING " + micros("at")}
+		w.rng.Shuffle(len(ways), func(a, b int) { ways[a], ways[b] = ways[b], ways[a] })
+		var times []int64
+		var answered time.Time
+		n, begun := w.any(), time.Now()
+		_ = r.session(ctx, "instant", n, func(q session) error { // Each reply has been judged.
+			for _, sql := range []string{"BEGIN ISOLATION LEVEL " + []string{"READ COMMITTED", "REPEATABLE READ"}[w.rng.IntN(2)],
+				"SAVEPOINT s", ways[0], ways[1], "ROLLBACK TO s", ways[2], ways[3]} {
+				res, err := q("%s", sql)
+				if err != nil {
+					return err
+				}
+				for _, row := range res.rows {
+					if times = append(times, int64(number(row[0]))); len(times) == 1 {
+						answered = time.Now()
+					}
+					runner.Sleep(ctx, 30*time.Millisecond)
+				}
+			}
+			r.Count("instants compared")
+			return nil
+		})
+		r.checkInstants(r.place(n), times, begun, answered)
+	}
+	return &work{schema: []string{"CREATE TABLE IF NOT EXISTS @instants (" + keyColumns + ", at timestamptz DEFAULT now(), PRIMARY KEY (plant, line, device))"},
+		clients: []client{{3, 100 * time.Millisecond, step}}, needs: []string{"instants compared"}}
+}

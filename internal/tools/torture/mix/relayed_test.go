@@ -1,0 +1,34 @@
+package mix
+
+import "testing"
+
+// Transactions 1 and 2 were acknowledged.
+func TestARelayedCommitMustBeWholeAndFresh(t *testing.T) {
+	team := func(first, others string) (rows [][]string) {
+		for i := range spread {
+			rows = append(rows, append(table("", []string{first, others}[min(i, 1)])[0], cells(i)...))
+		}
+		return rows
+	}
+	for _, c := range []struct {
+		name, want string
+		rows       [][]string
+	}{
+		{"whole", "", team("2 3 2 3", "2 3 2 3")},
+		{"one range lacks it", "torn", team("1 1 2 3", "2 3 2 3")},
+		{"applied twice", "torn", team("3 5 2 3", "3 5 2 3")},
+		{"a row is missing", "torn", team("2 3 2 3", "2 3 2 3")[1:]},
+		{"old", "stale", team("1 1 1 1", "1 1 1 1")},
+	} {
+		var h history
+		h.checkTeam("", c.rows, 2)
+		h.expect(t, c.name, c.want)
+	}
+}
+
+func TestACommitCountsAsRelayedOnlyIfItsNodeAskedNoReplica(t *testing.T) {
+	before := []float64{5, 5}
+	if !onlyForwarded(before, []float64{9, 5}) || onlyForwarded(before, []float64{9, 6}) || onlyForwarded(before, before) || onlyForwarded(before, nil) {
+		t.Error("the counts were misjudged")
+	}
+}
