@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	judge "shoal/internal/tools/torture/record"
+	serial "shoal/internal/tools/torture/record"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
@@ -86,21 +86,21 @@ func (r *record) begin(now time.Duration, writes ...object) *operation {
 // read of every object whole, begun after all else. Lists only grow, so it gives
 // the order of each object's writes. It uses no stamps.
 func (r *record) check(final *operation) error {
-	events := make([]*judge.Event, len(r.operations))
+	events := make([]*serial.Event, len(r.operations))
 	for i, op := range r.operations {
-		events[i] = &judge.Event{Name: op, IsRead: op.writes == nil, Sent: time.Duration(op.began), Replied: cmp.Or(time.Duration(op.ended), judge.Never)}
+		events[i] = &serial.Event{Name: op, IsRead: op.writes == nil, Sent: time.Duration(op.began), Replied: cmp.Or(time.Duration(op.ended), serial.Never)}
 	}
-	orders, writes := map[object][]int{}, map[object][]*judge.Event{}
+	orders, writes := map[object][]int{}, map[object][]*serial.Event{}
 	for _, whole := range final.found {
 		orders[whole.object] = whole.ids
 		if err := r.checkOrder(whole); err != nil {
 			return err
 		}
-		list := make([]*judge.Event, len(whole.ids))
+		list := make([]*serial.Event, len(whole.ids))
 		for i, id := range whole.ids {
 			list[i] = events[id]
 		}
-		judge.InOrder(list)
+		serial.InOrder(list)
 		writes[whole.object] = list
 	}
 	for _, op := range r.operations {
@@ -115,7 +115,7 @@ func (r *record) check(final *operation) error {
 			events[op.id].Saw(writes[seen.object], length)
 		}
 	}
-	if found := judge.CheckOrder(events); len(found) > 0 {
+	if found := serial.CheckOrder(events); len(found) > 0 {
 		return fmt.Errorf("no serial order fits (%s), since %s", found[0].Kind, found[0].Detail)
 	}
 	return nil

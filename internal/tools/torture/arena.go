@@ -94,7 +94,7 @@ func startArena(ctx context.Context, config Config, dir string, nodes int, args 
 		n.HeedEffects()
 		target.Nodes = append(target.Nodes, client.Node{SQLURL: n.SQLURL, HTTPURL: n.HTTPURL})
 	}
-	if err = a.cluster.RestartAll(ctx, recoveryTime); err == nil {
+	if err = a.cluster.RestartEach(ctx, recoveryTime); err == nil {
 		a.clients, err = client.Open(target)
 	}
 	if err != nil {

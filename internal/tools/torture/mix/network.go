@@ -36,7 +36,7 @@ func (r *run) wire(ctx context.Context) (err error) {
 	for _, n := range r.Nodes {
 		n.HeedEffects()
 	}
-	return r.RestartAll(ctx, patience)
+	return r.RestartEach(ctx, patience)
 }
 
 // partition cuts a minority off from the rest, or from only some of it. Clients still reach all.

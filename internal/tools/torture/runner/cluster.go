@@ -160,19 +160,13 @@ func (c *Cluster) Adopt() error {
 	return nil
 }
 
-// RestartAll stops every node, starts each as a process of this program's own, and waits until they serve.
-func (c *Cluster) RestartAll(ctx context.Context, limit time.Duration) error {
-	var running []*Process
+// RestartEach makes one node after another a process of this program's own, with its present Argv. Each has limit to serve again.
+func (c *Cluster) RestartEach(ctx context.Context, limit time.Duration) error {
 	for _, n := range c.Nodes {
-		running = append(running, n.Process())
-	}
-	stop(running...)
-	for _, n := range c.Nodes {
+		stop(n.Process())
 		if err := c.Launch(n); err != nil {
 			return err
 		}
-	}
-	for _, n := range c.Nodes {
 		if err := c.AwaitReady(ctx, n, limit); err != nil {
 			return err
 		}
