@@ -12,6 +12,8 @@ import (
 
 	"shoal/internal/tools/torture"
 	"shoal/internal/tools/torture/mix"
+	"shoal/internal/tools/torture/mix/loads"
+	"shoal/internal/tools/torture/mix/nemesis"
 )
 
 func newTortureCommand() *cobra.Command {
@@ -86,8 +88,8 @@ func newMixCommand() *cobra.Command {
 	flags.IntVar(&config.New.BasePort, "base-port", 11000, "the first of its ports (0 picks free ones)")
 	flags.BoolVar(&config.Disks, "disks", false, "give each of its nodes an ext4 image, as the fault powercut needs")
 	flags.StringVar(&config.Cluster, "cluster", "", "the `folder` of a local cluster that already runs, in place of a new one")
-	flags.StringVar(&config.Faults, "faults", "none", "all, none, or some of "+strings.Join(mix.Faults(), ","))
-	flags.StringVar(&config.Work, "work", "none", "further loads: all, none, or some of "+strings.Join(mix.Loads(), ","))
+	flags.StringVar(&config.Faults, "faults", "none", "all, none, or some of "+strings.Join(nemesis.Names(), ","))
+	flags.StringVar(&config.Work, "work", "none", "further loads: all, none, or some of "+strings.Join(loads.Names(), ","))
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "length of the load; extended until each fault has had a turn")
 	flags.Uint64Var(&config.Seed, "seed", 1, "the seed of the loads and the faults")
 	flags.IntVar(&config.QPS, "qps", 600, "queries a second, over all nodes")

@@ -20,6 +20,8 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/tools/torture/mix/fleet"
+	"shoal/internal/tools/torture/mix/traffic"
 	"shoal/internal/tools/torture/runner"
 )
 
@@ -54,8 +56,8 @@ func TestMain(m *testing.M) {
 
 // shim relays SQL to PostgreSQL and turns line protocol into an INSERT.
 func shim(id, mode string) error {
-	ctx, db := context.Background(), newPool(fmt.Sprintf(sqlURL, pgAddress), 16)
-	if _, err := db.exec(ctx, "INSERT INTO shoal.nodes VALUES ($1, $2, $3, $4) ON CONFLICT (node_id) DO UPDATE SET pid = $3", id, "m"+id, os.Getpid(), mode); err != nil {
+	ctx, db := context.Background(), traffic.NewPool(fmt.Sprintf(sqlURL, pgAddress), 16)
+	if _, err := db.Exec(ctx, "INSERT INTO shoal.nodes VALUES ($1, $2, $3, $4) ON CONFLICT (node_id) DO UPDATE SET pid = $3", id, "m"+id, os.Getpid(), mode); err != nil {
 		return err
 	}
 	relay, err := net.Listen("tcp", "127.0.0.1:1122"+id)
@@ -83,8 +85,8 @@ func shim(id, mode string) error {
 		if r.Header.Get("Authorization") != "Token secret" {
 			status = http.StatusUnauthorized
 		} else if mode == "early" {
-			go db.exec(ctx, sql) // No delay is added: the commit just races the reply.
-		} else if _, err := db.exec(ctx, sql); err != nil {
+			go db.Exec(ctx, sql) // No delay is added: the commit just races the reply.
+		} else if _, err := db.Exec(ctx, sql); err != nil {
 			status = http.StatusServiceUnavailable
 		}
 		w.WriteHeader(status)
@@ -108,7 +110,7 @@ func TestPostgres(t *testing.T) {
 	must(t, os.Mkdir(root, 0o700))
 	t.Cleanup(func() { os.RemoveAll(root) })
 	if u, err := user.Lookup("postgres"); err == nil && os.Geteuid() == 0 { // PostgreSQL refuses root.
-		attr.Credential = &syscall.Credential{Uid: uint32(number(u.Uid)), Gid: uint32(number(u.Gid))}
+		attr.Credential = &syscall.Credential{Uid: uint32(fleet.Number(u.Uid)), Gid: uint32(fleet.Number(u.Gid))}
 		must(t, os.Chown(root, int(attr.Credential.Uid), -1))
 	}
 	initdb := exec.Command("initdb", "-D", "pg", "-U", "admin", "-A", "trust", "--no-locale")
@@ -125,9 +127,9 @@ func TestPostgres(t *testing.T) {
 		{"honest", plainFaults, "PASS", 0}, {"deaf", "majority", "answered=", 1},
 	} {
 		t.Run(c.mode+"-"+c.faults, func(t *testing.T) {
-			db, dir := newPool(fmt.Sprintf(sqlURL, pgAddress), 1), t.TempDir()
-			defer db.reset()
-			must(t, retry(t.Context(), func() error { _, err := db.exec(t.Context(), schema); return err }))
+			db, dir := traffic.NewPool(fmt.Sprintf(sqlURL, pgAddress), 1), t.TempDir()
+			defer db.Reset()
+			must(t, traffic.Retry(t.Context(), func() error { _, err := db.Exec(t.Context(), schema); return err }))
 			shims := runner.Cluster{Token: "secret"}
 			for id := 1; id <= 3; id++ {
 				n := &runner.Node{ID: id, Dir: filepath.Join(dir, fmt.Sprint(id)), Argv: []string{os.Args[0], "shim", fmt.Sprint(id), c.mode},
@@ -148,7 +150,7 @@ func TestPostgres(t *testing.T) {
 				t.Errorf("exit %d; want %d and %q", exit, c.exit, c.want)
 			}
 			if conn, err := net.Dial("tcp", "127.0.0.1:11221"); (err == nil) == (c.faults == plainFaults) {
-				t.Errorf("only nodes that the checker restarted should have ended: %v", err)
+				t.Errorf("only nodes that the harness restarted should have ended: %v", err)
 			} else if err == nil {
 				conn.Close()
 			}

@@ -1,5 +1,5 @@
 // Package mix runs a chosen mix of loads and faults against a local cluster. It records what clients send and get
-// throughout, and judges that record at the end.
+// throughout, and judges that record at the end. A process can make one run at a time, as a run may set its environment.
 package mix
 
 import (
@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -18,6 +17,10 @@ import (
 	"time"
 
 	"shoal/internal/tools/torture/faults"
+	"shoal/internal/tools/torture/mix/fleet"
+	"shoal/internal/tools/torture/mix/loads"
+	"shoal/internal/tools/torture/mix/nemesis"
+	"shoal/internal/tools/torture/mix/traffic"
 	"shoal/internal/tools/torture/record"
 	"shoal/internal/tools/torture/runner"
 )
@@ -48,16 +51,10 @@ type Config struct {
 	Output    io.Writer
 }
 
-// Faults lists the names of all faults.
-func Faults() []string { return slices.Concat(faultKinds, machineFaults, []string{badDisk, zombie}) }
-
-// Loads lists the names of all loads.
-func Loads() []string { return slices.Sorted(maps.Keys(workloads)) }
-
 // Run makes a run and prints what it found. Its last line is the verdict, and anything but PASS is an error too.
 func Run(ctx context.Context, config Config) error {
-	kinds, unknownFault := choose("fault", config.Faults, faultKinds, Faults())
-	loads, unknownLoad := choose("load", config.Work, Loads(), Loads())
+	kinds, unknownFault := choose("fault", config.Faults, nemesis.Usual, nemesis.Names())
+	work, unknownLoad := choose("load", config.Work, loads.Names(), loads.Names())
 	switch {
 	case unknownFault != nil || unknownLoad != nil:
 		return errors.Join(unknownFault, unknownLoad)
@@ -71,18 +68,18 @@ func Run(ctx context.Context, config Config) error {
 		fmt.Fprintln(config.Output, "INCONCLUSIVE:", strings.ReplaceAll(err.Error(), "\n", "; "))
 		return errNoPass
 	}
-	r := &run{cluster: connect(running), seed: config.Seed, began: time.Now(), http: &http.Transport{MaxIdleConnsPerHost: gateways}}
-	defer r.close()
-	defer r.http.CloseIdleConnections()
-	r.fleet = fleet("chk" + strconv.FormatInt(r.began.UnixMicro(), 36))
-	r.retention, r.starved, r.works = config.Retention, config.Starved, map[string]*work{}
-	r.duration, r.benchFlags, r.upgradeTo = config.Duration, config.BenchFlags, config.UpgradeTo
-	fmt.Fprintf(config.Output, "seed %d, %d nodes, plants %s*, from %s\n", r.seed, len(r.Nodes), r.fleet, r.began.UTC().Format("15:04:05.000"))
-	if err = r.prepare(ctx, kinds, loads, config.Lead); err == nil {
-		r.drive(ctx, kinds, config.Duration, config.QPS)
+	r := &traffic.Run{Cluster: traffic.Connect(running), Seed: config.Seed, Began: time.Now(), HTTP: &http.Transport{MaxIdleConnsPerHost: traffic.Gateways}}
+	defer r.Shut()
+	defer r.HTTP.CloseIdleConnections()
+	r.Fleet = fleet.Fleet("chk" + strconv.FormatInt(r.Began.UnixMicro(), 36))
+	r.Retention, r.Starved, r.Works = config.Retention, config.Starved, map[string]*traffic.Work{}
+	r.Duration, r.BenchFlags, r.UpgradeTo = config.Duration, config.BenchFlags, config.UpgradeTo
+	fmt.Fprintf(config.Output, "seed %d, %d nodes, plants %s*, from %s\n", r.Seed, len(r.Nodes), r.Fleet, r.Began.UTC().Format("15:04:05.000"))
+	if err = prepare(ctx, r, kinds, work, config.Lead); err == nil {
+		drive(ctx, r, kinds, config.Duration, config.QPS)
 		err = ctx.Err()
 	}
-	if r.conclude(config.Output, kinds, err) != 0 {
+	if conclude(r, config.Output, kinds, err) != 0 {
 		return errNoPass
 	}
 	return nil
@@ -112,40 +109,40 @@ func open(ctx context.Context, config Config, breaks bool) (c *runner.Cluster, e
 	return runner.Start(ctx, config.New)
 }
 
-func (r *run) prepare(ctx context.Context, kinds, loads []string, lead string) (err error) {
+func prepare(ctx context.Context, r *traffic.Run, kinds, work []string, lead string) (err error) {
 	if slices.Contains(kinds, "nobucket") || slices.Contains(kinds, "coldbucket") {
-		err = r.startBucket(ctx)
+		err = nemesis.StartBucket(ctx, r)
 	}
-	for _, name := range loads {
-		r.works[name] = workloads[name](r)
+	for _, name := range work {
+		r.Works[name] = loads.Workloads[name](r)
 	}
-	if err == nil && (r.bucket != nil || slices.ContainsFunc(kinds, cutsNetwork) || slices.ContainsFunc(kinds, usesFile)) {
-		err = r.wire(ctx)
+	if err == nil && (r.Bucket != nil || slices.ContainsFunc(kinds, nemesis.CutsNetwork) || slices.ContainsFunc(kinds, nemesis.UsesFile)) {
+		err = nemesis.Wire(ctx, r)
 	}
 	if err == nil {
-		err = r.setUp(ctx)
+		err = r.SetUp(ctx)
 	}
 	if err == nil && lead != "" {
-		_, err = r.sql(ctx, "setup", r.Nodes[0], "ALTER SYSTEM SET shoal.lead = '%s'", lead)
+		_, err = r.SQL(ctx, "setup", r.Nodes[0], "ALTER SYSTEM SET shoal.lead = '%s'", lead)
 	}
 	if err == nil {
-		err = r.setUpWork(ctx)
+		err = r.SetUpWork(ctx)
 	}
 	return err
 }
 
 // conclude judges a run that has ended, early if doubt says why, and gives the exit status.
-func (r *run) conclude(out io.Writer, kinds []string, doubt error) (exit int) {
-	r.check()
-	r.checkLogs()
-	r.example.Range(func(code, err any) bool { fmt.Fprintf(out, "first %s error: %.300q\n", code, err); return true })
-	r.figures(out)
-	r.leads(out)
+func conclude(r *traffic.Run, out io.Writer, kinds []string, doubt error) (exit int) {
+	r.Check()
+	nemesis.CheckLogs(r)
+	r.Example.Range(func(code, err any) bool { fmt.Fprintf(out, "first %s error: %.300q\n", code, err); return true })
+	r.Figures(out)
+	r.Leads(out)
 	fmt.Fprint(out, r.Tally("count %s: %d\n", ""))
 	if doubt == nil {
-		doubt = errors.Join(r.meaningful(kinds), r.enoughWork())
+		doubt = errors.Join(r.Meaningful(kinds), r.EnoughWork())
 	}
-	return r.verdict(out, doubt)
+	return r.Verdict(out, doubt)
 }
 
 // choose reads a list of names.
@@ -162,157 +159,24 @@ func choose(what, list string, all, known []string) ([]string, error) {
 	return names, nil
 }
 
-func (r *run) drive(ctx context.Context, kinds []string, duration time.Duration, qps int) {
+func drive(ctx context.Context, r *traffic.Run, kinds []string, duration time.Duration, qps int) {
 	var clients sync.WaitGroup
 	stop, stopLoad := context.WithCancel(ctx)
-	r.load(ctx, stop, &clients, qps)
-	r.startWork(ctx, stop, &clients)
-	clients.Go(func() { r.watchStalls(stop) })
-	m := nemesis{run: r, rng: r.rng(-1), machines: map[string]*node{}, ids: map[int]*node{}}
-	m.inject(ctx, kinds, r.now()+duration)
-	r.stopTime.Store(int64(r.now()))
-	r.stopped.Store(true)
+	r.Load(ctx, stop, &clients, qps)
+	r.StartWork(ctx, stop, &clients)
+	clients.Go(func() { r.WatchStalls(stop) })
+	m := nemesis.New(r)
+	m.Inject(ctx, kinds, r.Now()+duration)
+	r.StopTime.Store(int64(r.Now()))
+	r.Stopped.Store(true)
 	stopLoad()
 	clients.Wait()
 	if slices.ContainsFunc(r.Violations(), func(v record.Violation) bool { return v.Kind == "recovery" }) { // This tells overload from a lasting fault.
-		r.Count(fmt.Sprint("recovered once the load had stopped, with the error ", retry(ctx, func() error { return m.healthy(ctx, nil) })))
+		r.Count(fmt.Sprint("recovered once the load had stopped, with the error ", traffic.Retry(ctx, func() error { return m.Healthy(ctx, nil) })))
 	}
-	if err := errors.Join(r.audit(ctx), r.auditWork(ctx), r.auditReplicas(ctx), r.finishWork(ctx)); err != nil && ctx.Err() == nil {
-		r.violate("audit", "could not finish: %v", err)
-		m.keepEvidence(ctx)
+	if err := errors.Join(r.Audit(ctx), r.AuditWork(ctx), nemesis.AuditReplicas(ctx, r), r.FinishWork(ctx)); err != nil && ctx.Err() == nil {
+		r.Violate("audit", "could not finish: %v", err)
+		m.KeepEvidence(ctx)
 	}
-	m.countEvents(ctx)
-}
-
-// touches reports whether the fault overlaps the whole seconds that hold from and to.
-func (f *fault) touches(from, to instant) bool {
-	return from/time.Second <= f.end/time.Second && to/time.Second >= f.start/time.Second
-}
-
-func (h *history) quiet(from, to instant) bool {
-	return from != never && !slices.ContainsFunc(h.faults, func(f *fault) bool { return f.touches(from, to) })
-}
-
-// figures prints what clients felt. An error counts as infinitely slow.
-func (h *history) figures(out io.Writer) {
-	row := func(name string, start instant, during func(from, to instant) bool, victims []int, note string) {
-		hit := func(id int) bool { return slices.Contains(victims, id) }
-		windows, failed := map[instant][]instant{}, 0
-		for _, r := range h.reads {
-			if during(r.due, r.replied) && !hit(r.node) {
-				latency := r.replied - r.due
-				if r.err != "" {
-					latency, failed = never, failed+1
-				}
-				second := max(r.due, start) / time.Second // Those in flight join the first window.
-				windows[second] = append(windows[second], latency)
-			}
-		}
-		var p99, stall, survivors instant
-		for _, w := range windows {
-			slices.Sort(w)
-			p99 = max(p99, w[(99*len(w)+99)/100-1])
-		}
-		for _, w := range slices.Concat(h.writes[:]...) {
-			if !during(w.sent, w.acked) {
-				continue
-			}
-			if stall = max(stall, w.acked-w.sent); !slices.ContainsFunc(w.nodes, hit) {
-				survivors = max(survivors, w.acked-w.sent)
-			}
-		}
-		fmt.Fprintf(out, "%-26s %12s %7d %12s %14s  %s\n", name, millis(p99), failed, millis(stall), millis(survivors), note)
-	}
-	fmt.Fprintf(out, "%-26s %12s %7s %12s %14s\n", "fault, start, nodes", "worst 1s p99", "errors", "write stall", "via survivors")
-	row("none", 0, h.quiet, nil, "")
-	for _, f := range h.faults {
-		note := f.note
-		if f.skipped != nil {
-			note = fmt.Sprintf("not counted: %q", f.skipped)
-		}
-		row(fmt.Sprintf("%s %.1fs %v", f.kind, f.start.Seconds(), f.victims), f.start, f.touches, f.victims, note)
-	}
-}
-
-func millis(d time.Duration) string {
-	if d == 0 {
-		return "-"
-	} else if d > never/2 {
-		return "inf"
-	}
-	return fmt.Sprintf("%.1f ms", d.Seconds()*1000)
-}
-
-// meaningful says why a history with no violation still proves too little, if it does.
-func (h *history) meaningful(kinds []string) error {
-	answered, calm, failed := map[string]int{}, 0, 0
-	for _, r := range h.reads {
-		if r.err == "" {
-			answered[r.kind]++
-		}
-		if h.quiet(r.due, r.replied) {
-			if calm++; r.err != "" && !h.starved {
-				failed++
-			}
-		}
-	}
-	for _, q := range queries {
-		if answered[q.kind] < 10 {
-			return fmt.Errorf("only %d %s queries were answered", answered[q.kind], q.kind)
-		}
-	}
-	if 10*failed > calm {
-		return fmt.Errorf("%d of %d queries outside faults failed", failed, calm)
-	}
-	for s, ws := range h.writes {
-		if len(ws) < 3 {
-			return fmt.Errorf("stream %d had only %d writes", s, len(ws))
-		}
-	}
-	if slices.Contains(kinds, "release") && h.Counted(finalized) == 0 {
-		return errors.New("the upgrade was never finalized")
-	}
-	for _, kind := range kinds {
-		if !slices.ContainsFunc(h.faults, func(f *fault) bool { return f.kind == kind && f.skipped == nil }) {
-			return fmt.Errorf("no %s fault counted", kind)
-		}
-	}
-	return nil
-}
-
-// verdict prints the first violations of each kind and the last line, and gives the exit status.
-func (h *history) verdict(out io.Writer, doubt error) (exit int) {
-	found, acked, answers := map[string]int{}, 0, 0
-	for _, v := range h.Violations() {
-		if found[v.Kind]++; found[v.Kind] <= 200 {
-			fmt.Fprintf(out, "violation %s: %s\n", v.Kind, v.Detail)
-		}
-	}
-	for _, w := range slices.Concat(h.writes[:]...) {
-		if w.acked != never {
-			acked++
-		}
-	}
-	for _, r := range h.reads {
-		if r.err == "" {
-			answers++
-		}
-	}
-	word, tail := "PASS", ""
-	for _, kind := range slices.Sorted(maps.Keys(found)) {
-		word, exit, tail = "FAIL", 1, tail+fmt.Sprintf(" %s=%d", kind, found[kind])
-	}
-	if exit == 0 && doubt != nil {
-		word, exit, tail = "INCONCLUSIVE", 1, fmt.Sprintf(" reason=%q", doubt)
-	}
-	if h.starved { // Such a PASS says nothing of deadlines, and must not look like one that does.
-		missed := 0
-		for _, kind := range untimely {
-			missed += h.Counted(unjudged + kind)
-		}
-		tail += fmt.Sprintf(" starved unjudged=%d", missed)
-	}
-	fmt.Fprintf(out, "%s: writes=%d answers=%d errors=%d faults=%d violations=%d%s\n",
-		word, acked, answers, len(h.reads)-answers, len(h.faults), len(h.Violations()), tail)
-	return exit
+	m.CountEvents(ctx)
 }
