@@ -13,6 +13,9 @@ here are from the time of each decision. Packages have the names that they had t
 - [What an hour shows that three minutes do not](soak.md)
 - [Format versions](format-versions.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [Fragments that grow](growing-fragments.md)
+- [One migration](one-migration.md)
+- [Background jobs, and cutting the large types](upkeep.md)
 
 ## Time and replication
 
@@ -26,6 +29,8 @@ here are from the time of each decision. Packages have the names that they had t
 - [Failover by node pair](failover.md)
 - [Losing a zone, on real machines](zone-loss.md)
 - [Disks that forget: one epoch for the whole node](old-disks.md)
+- [No second history: suspects and quorums](suspects.md)
+- [Lives, the keepers and three remedies](lives.md)
 - [Catching up: a voter that lacks history commits nothing](catching-up.md)
 - [The peer transport](transport.md)
 - [Two thousand nodes that start at once](joining.md)
@@ -38,6 +43,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Balancing: cut the hot line out, then copy it or cut it up](balancing.md)
 - [Spreading a first load](first-load.md)
 - [Routing: one loop for reads and writes](routing.md)
+- [Policy apart from mechanism on the read path](read-path.md)
 - [A saturated node must still run Raft](routing-overload.md)
 - [Holding an overload back](backpressure.md)
 - [One deadline for a request](one-deadline.md)
@@ -58,6 +64,7 @@ here are from the time of each decision. Packages have the names that they had t
 ## Running a node
 
 - [Access: a role for gateways, limits to plants, and an audit log](access.md)
+- [Safe defaults: databases, buckets, grants and logged deletions](safe-defaults.md)
 - [One scheduler, by measured cost](scheduler.md)
 - [Costly queries, bursts and backlogs](sharing.md)
 - [A ration for costly queries](ration.md)
@@ -122,6 +129,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [A shorter path for local reads](local-reads.md)
 - [Statements wait in line](statements-in-line.md)
 - [Buckets when the clocks change](buckets.md)
+- [Changing what a function returns](revised-functions.md)
 
 ## Input
 
@@ -134,6 +142,8 @@ here are from the time of each decision. Packages have the names that they had t
 - [Importing at five million readings a second](import.md)
 - [An importer that does not guess](import-doubt.md)
 - [An import is one table, and its headings say what it holds](import-one-table.md)
+- [One vocabulary for files and messages](one-vocabulary.md)
+- [Deadlines for writes that are sent again](resending.md)
 - [A subscriber that acknowledges after the save](mqtt.md)
 - [Parquet, in as CSV and out through COPY](parquet.md)
 - [Holding backlogs at the door](doors.md)
@@ -149,6 +159,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Keeping history on its range's voters](history-on-voters.md)
 - [Each bug that was fixed after `8c18952`](bugs), and [what the fixes cost](cost-of-the-fixes.md)
 - [Known bugs, and the test for each](known-bugs.md)
+- [A check of MQTT and upgrades](independent-check-mqtt-and-upgrades.md), and [two fixes that 0.5.0 left unmerged](unmerged-fixes.md)
 - [Fault tests that were changed](changed-tests.md)
 - [Reading the code against what it relies on](library-review.md)
 - [Other systems' tests as a source of wrong answers](peer-queries.md)

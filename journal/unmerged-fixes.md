@@ -1,5 +1,7 @@
 # Two fixes that were not merged
 
+Both bugs were ended in other ways in 0.6.0: by [the migration](one-migration.md), and by a step of finalizing.
+
 [One patch](attempts/late-repeats-and-recovery-after-finalizing.patch) has both, and a test for the overwritten text that a restored cluster keeps.
 
 | Bug | The patch | On real nodes | Why it waits |
