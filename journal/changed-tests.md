@@ -731,3 +731,26 @@ One of its two columns of floats gained nulls, which the test of damaged diction
 ## Modifiers of results
 
 `TestParameterAndResultTypes` prints each column of a result whole. Its expected texts gained a `0` when columns got [a modifier](bugs/results-had-no-lengths.md), so it also checks that these have none. No second model has read that change.
+
+## The rule of suspects, lives, the migration and the read path
+
+A tester who wrote none of these read their changed tests against `9f7c1dcd`. For the router, the scheduler and the simulation, each test function's numbers and comparisons were also compared by a script.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `replica` `TestRandomFaults`, `TestSeedsThatFoundBugs` | The harness moved to version 7, which no list counted as a change of these. Nothing random ran the second round and the rejoin of version 6, which every upgrade uses | Weaker, and restored: both versions, same seeds. Nothing failed |
+| `replica` `TestAReplicaKeepsTheLastWriteOfARangeThatWentOnWithoutIt` | At version 7 the holder got 176 ms to log the commit, where it had 64 | Cut to the 112 ms of its siblings. It fails at 80 ms, so the manual's 64 ms became 0.1 s |
+| The other tests of a holder with a lost history | They need a false vouch, and at version 7 those 112 ms | Weaker on purpose, and only after a false vouch. Version 6 is as before |
+| `replica` `TestAYoungSnapshotOutlasts…` | A pause of 2 s now ends the snapshot, and one of 0.9 s does not | Weaker on purpose: it is the price of the snapshot that changed, and is in the promises |
+| `replica` `TestWritesGetThroughBesideReaders…`, `TestAFloodOfWrites…` | The added run at version 7 allows a wait of 0.4 ms | Version 6 is as before. A wait for the disk would take at least 5 ms |
+| The rest of `replica`'s tests | Run once at version 6 too | All pass but nine: four need lives, three write where version 6 gives no answer, and two restart a bare majority without shared memory |
+| Tests in which a rebooted bare majority served, in `clock`, `replica`, `sim`, `node` and `recovery` | They vouch, or kill where they cut the power | The requirement is withdrawn, and their assertions are the same. `node`'s `Kill` keeps unsynced writes, but `waits_test.go` cuts the power in the same story |
+| `leaps_test.go`, `meta/leader_test.go`, `node/rivals_test.go` | Deleted | Their mechanism is gone. Their faults are in `one_history_test.go` and `histories_test.go`, which demand no second history |
+| Tests that were expected to fail | Six now pass, and three check what an assumption of the promises leaves. Those of version 5 are deleted | Stricter |
+| `sim` `TestSeeds`, `durability`, `clock` `TestReadsNeverGoBack` | They add unseen rollbacks, and a heal has no 10 s excused. The simulated operator vouches only beside a lost disk | Stricter. `durability` runs only version 7, and a fifth of `sim`'s seeds start at 6 |
+| `sim` `TestStarvedNodesAreNotTakenForAMissingMajority` | Six seeds in place of one, of which one must give `53000` | Stricter on `58000`, which it is about |
+| Tests of version 5 and of peers of 0.4.0 | Deleted, or only their half for version 6 is left | No client is served below version 6. The old commands are still applied in tests |
+| Tests of holes | Moved to `migrate`. A holed replica refuses all its old blocks | The mechanism moved, and refuses more |
+| `TestAMigrationThatIsKilled…` | It kills from the start on, and not after `ready` | Stricter: `ready` now comes after the migration |
+| `segments` `TestCopiesAreVerified…`, `meta` `TestEachLogIsBoundedByItself` | One node's copies in a third of the time; a flood over two days | The same |
+| The router's, `admission`'s and `cpu`'s | Moved and renamed | The same. No limit or count changed |

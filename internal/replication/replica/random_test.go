@@ -24,7 +24,7 @@ func TestRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+tier.Seeds(*seedCount); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomFaults(t, seed)
+			inBothVersions(t, seed, 5, 3, func(c *cluster) { c.sufferRandomFaults() })
 		})
 	}
 }
@@ -33,7 +33,7 @@ func TestRandomFaults(t *testing.T) {
 // same random numbers, so the bugs have direct tests too.
 func TestSeedsThatFoundBugs(t *testing.T) {
 	for _, seed := range []uint64{275, 1430, 2818} {
-		runRandomFaults(t, seed)
+		inBothVersions(t, seed, 5, 3, func(c *cluster) { c.sufferRandomFaults() })
 	}
 }
 

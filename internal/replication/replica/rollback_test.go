@@ -355,8 +355,9 @@ func TestAReplicaKeepsTheLastWriteOfARangeThatWentOnWithoutIt(t *testing.T) {
 			c.crash(3)
 			old := c.image(2)
 			lost := c.mustWrite(devices, testKey(1))
-			c.run(4 * tickInterval)
-			c.letCommitBeLogged()
+			if c.letCommitBeLogged(); unfinalized {
+				c.run(4 * tickInterval)
+			}
 			c.crashAll()
 			c.restore(2, old, false)
 			c.start(3)
