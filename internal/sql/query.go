@@ -31,8 +31,8 @@ type program struct {
 	virtual bool
 	// changesSession is set if a row that nobody reads must not be computed.
 	changesSession bool
-	// unhides, unless it is 0, is a table of which it also reads what the retention hides.
-	unhides catalog.TableID
+	// unhides lists the tables of which it also reads what their retentions hide.
+	unhides []catalog.TableID
 }
 
 func newProgram(logical plan.Node) *program {
@@ -118,8 +118,8 @@ func (x *execution) storedEnv(args []types.Value) *exec.Env {
 func (x *execution) queryEnv(p *program) (*exec.Env, error) {
 	env := x.storedEnv(x.args)
 	env.KeepsTurn = x.proposing
-	if p.unhides != 0 {
-		env.Snapshot = unhide(env.Snapshot, p.unhides)
+	for _, id := range p.unhides {
+		env.Snapshot = unhide(env.Snapshot, id)
 	}
 	if p.virtual {
 		env.Virtual, env.Growing = x.virtualRows, x.keptRows

@@ -3,6 +3,7 @@ package sql
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/bind"
@@ -42,13 +43,46 @@ func unhide(snapshot backend.Snapshot, id catalog.TableID) backend.Snapshot {
 }
 
 // queryHidden runs the query of a DELETE over what its table's retention hides, since a longer one would bring that back.
-// The rest of the query still sees only what is shown.
+// If the condition reads other hidden rows, a row must match both without them, as it does for the rest of the statement, and with them.
+// Otherwise it would go for lacking a partner that is only hidden.
 func (c *change) queryHidden(x *execution, emit func([][]types.Value) error) error {
 	shown := x.storedEnv(nil).Snapshot
-	cutoff := shown.Cutoff(c.Table.ID)
-	if c.Kind != bind.Delete || cutoff == catalog.NoCutoff || cutoff == x.snapshot.Catalog.Retention(c.Table.ID).Freed {
+	hides := func(id catalog.TableID) bool {
+		cutoff := shown.Cutoff(id)
+		return cutoff != catalog.NoCutoff && cutoff != x.snapshot.Catalog.Retention(id).Freed
+	}
+	if c.Kind != bind.Delete || !hides(c.Table.ID) {
 		return nil
 	}
+	var consulted []catalog.TableID
+	plan.Visitor{Node: func(n plan.Node) {
+		if scan, isScan := n.(*plan.Scan); isScan && scan.Rollup == nil && hides(scan.Table.ID) && scan.Columns[0].ID != c.Target {
+			consulted = append(consulted, scan.Table.ID)
+		}
+	}}.WalkNode(c.query.logical)
+	withoutHidden := c.overHidden(shown.Cutoff(c.Table.ID), nil)
+	if consulted == nil {
+		return x.query(withoutHidden, emit)
+	}
+	// A row starts with a rejected reading's key, or with a sensor and a window.
+	type match [catalog.ValueColumn + 1]types.Value
+	matches := map[match]bool{}
+	err := x.query(withoutHidden, func(rows [][]types.Value) error {
+		for _, row := range rows {
+			matches[match(row)] = true
+		}
+		return x.session.charge(len(rows) * rowBytes)
+	})
+	if err != nil || len(matches) == 0 {
+		return err
+	}
+	return x.query(c.overHidden(shown.Cutoff(c.Table.ID), consulted), func(rows [][]types.Value) error {
+		return emit(slices.DeleteFunc(slices.Clone(rows), func(row []types.Value) bool { return !matches[match(row)] }))
+	})
+}
+
+// overHidden returns the query of a DELETE with its target narrowed to what is below a cutoff. Its other scans see the hidden rows of just some tables.
+func (c *change) overHidden(cutoff int64, unhidden []catalog.TableID) *program {
 	position := catalog.TimeColumn
 	if c.Table.Kind != catalog.SeriesTable {
 		position = catalog.ReceivedColumn
@@ -64,6 +98,8 @@ func (c *change) queryHidden(x *execution, emit func([][]types.Value) error) err
 		isHidden := &plan.Compare{Op: plan.Less, Left: time, Right: plan.Const{Type: time.Type, Value: types.NewTimestamp(cutoff)}}
 		if scan.Columns[0].ID == c.Target {
 			return &plan.Filter{Input: scan, Where: isHidden}
+		} else if slices.Contains(unhidden, c.Table.ID) {
+			return scan
 		}
 		var isShown plan.Expr = &plan.Compare{Op: plan.GreaterOrEqual, Left: time, Right: isHidden.Right}
 		if position == catalog.ReceivedColumn {
@@ -72,8 +108,8 @@ func (c *change) queryHidden(x *execution, emit func([][]types.Value) error) err
 		return &plan.Filter{Input: scan, Where: isShown}
 	}
 	hidden := newProgram(split.Node(c.query.logical))
-	hidden.unhides = c.Table.ID
-	return x.query(hidden, emit)
+	hidden.unhides = append(unhidden, c.Table.ID)
+	return hidden
 }
 
 // noteHidden tells of what a DELETE has taken beyond its count.

@@ -20,10 +20,15 @@ func TestALongerRetentionBringsBackNothingThatWasDeleted(t *testing.T) {
 		{"t", "value IN (2, 40)", 2, "a1 a50 b1 b50"},
 		{"t", "ts < now() - interval '45 days'", 0, "a1 a2 a40 b1 b2 b40"},
 		{"t", "ts > now() - interval '3 days'", 4, "a40 a50 b40 b50"},
-		{"t", "value >= (SELECT max(value) FROM t)", 2, "a1 b1"},
+		{"t", "value >= (SELECT max(value) FROM t)", 2, "a1 a40 b1 b40"},
+		{"t", "device IN (SELECT device FROM t WHERE value = 1 AND device = 'a')", 2, "b1 b2 b40 b50"},
+		{"t", "NOT EXISTS (SELECT FROM rejected_t r WHERE (r.device, r.value) = (t.device, t.value) AND r.value <> 40)", 0, "a1 a2 a50 b1 b2 b50"},
+		{"t", "value NOT IN (WITH v AS MATERIALIZED (SELECT DISTINCT value FROM t) SELECT value FROM v)", 0, "a1 a2 a40 a50 b1 b2 b40 b50"},
+		{"t", "ts <= (SELECT min(ts) FROM t) - interval '1 hour'", 0, "a1 a2 a40 a50 b1 b2 b40 b50"},
+		{"rejected_t", "(SELECT count(*) FROM t WHERE (t.device, t.value) = (rejected_t.device, rejected_t.value)) = 0", 0, "a1 a2 a40 a50 b1 b2 b40 b50"},
 		{"t", "value = (SELECT max(value) FROM t)", 2, "a1 a40 a50 b1 b40 b50"},
 		{"rejected_t", "device = 'a'", 2, "b1 b2 b40 b50"},
-		{"rejected_t", "value >= (SELECT max(value) FROM rejected_t)", 2, "a1 b1"},
+		{"rejected_t", "value >= (SELECT max(value) FROM rejected_t)", 2, "a1 a40 b1 b40"},
 		{"rejected_t", "value = (SELECT max(value) FROM rejected_t)", 2, "a1 a40 a50 b1 b40 b50"},
 	} {
 		c.Await(0, "", "DROP TABLE IF EXISTS t; CREATE TABLE t (LIKE readings INCLUDING ALL)")
@@ -68,4 +73,19 @@ func TestADeleteOfHiddenReadingsThatNoRollupHasLeavesItRight(t *testing.T) {
 	c.Await(0, "", "ALTER TABLE readings RESET (retention)")
 	c.Await(0, "kept 20", "SELECT string_agg(sensor || ' ' || n, ', ') FROM (SELECT sensor, count(*) n FROM readings GROUP BY 1) s")
 	c.Await(0, "30", "SELECT sum(count) FROM daily")
+}
+
+func TestADeleteSparesHiddenReadingsWhosePartnersInAWithAreHiddenToo(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	c.Await(0, "", "INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-01', 1); INSERT INTO text_readings VALUES ('p', 'l', 'd', 's.quality', '2024-01-01', 'Good')")
+	c.Await(0, "", "INSERT INTO rejected_readings VALUES ('p', 'l', 'd', 's', '2024-01-01', 2, 'conflict', '2024-01-01')")
+	c.Await(0, "", "CREATE VIEW times AS SELECT ts FROM readings; ALTER TABLE readings SET (retention = '30 days')")
+	for _, table := range []string{"text_readings", "rejected_readings"} {
+		c.Await(0, "", "WITH kept AS MATERIALIZED (SELECT ts FROM readings) DELETE FROM "+table+" WHERE ts NOT IN (SELECT ts FROM kept)")
+		c.Await(0, "", "DELETE FROM "+table+" WHERE ts NOT IN (SELECT ts FROM times)")
+	}
+	c.Await(0, "", "WITH kept AS (SELECT ts FROM readings) DELETE FROM rejected_readings WHERE ts NOT IN (SELECT ts FROM kept) RETURNING (SELECT count(*) FROM kept)")
+	c.Await(0, "", "ALTER TABLE readings RESET (retention)")
+	c.Await(0, "2", "SELECT (SELECT count(*) FROM text_readings) + (SELECT count(*) FROM rejected_readings)")
 }
