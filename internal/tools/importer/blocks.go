@@ -194,13 +194,19 @@ func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error 
 			b.report(b.linesBefore+bad.Line, errors.New(bad.Reason))
 		}
 		b.Malformed = int64(batch.Malformed + len(batch.Deferred))
+		badLines := map[int32]bool{}
+		for _, from := range batch.Readings {
+			if from.Detail != nil && from.Detail.Reject == backend.RejectedBad {
+				badLines[from.Line] = true
+			}
+		}
 		for _, from := range batch.Readings {
 			if batch.Untimed > 0 && from.Time == now {
 				b.report(b.linesBefore+int(from.Line), ambiguous("the line has no time, and that of the import is not its reading's; add one, or post live readings to /write"))
 				return
 			}
 			plant, line, device := from.Device.Names()
-			to := reading{table: im.definitions[from.Table].Name, sensor: client.Sensor{plant, line, device, from.Sensor}, when: moment{at: from.Time}, number: from.Value}
+			to := reading{table: im.definitions[from.Table].Name, sensor: client.Sensor{plant, line, device, from.Sensor}, when: moment{at: from.Time}, number: from.Value, isOfBad: badLines[from.Line]}
 			if from.Detail != nil {
 				to.Detail = *from.Detail
 			}

@@ -28,6 +28,8 @@ type reading struct {
 	backend.Detail
 	// mayBeGap says that it counts only if its sensor turns out to have words.
 	mayBeGap bool
+	// isOfBad counts only for a status, and says that its reading is bad.
+	isOfBad bool
 }
 
 // record is a reading's time and value, which is the reason to reject it, a separator, and the text or the number.
@@ -43,9 +45,11 @@ type blockRecord struct {
 }
 
 func (b *block) addReading(r *reading) {
-	kind := readingsKind
+	kind, reason := readingsKind, string(r.Reject)
 	if r.Status {
-		kind = statusesKind
+		if kind = statusesKind; r.isOfBad && reason == "" {
+			reason = ofBadReading
+		}
 	}
 	if r.mayBeGap {
 		b.data = append(b.data, gapMark...)
@@ -55,7 +59,7 @@ func (b *block) addReading(r *reading) {
 		b.data = append(append(b.data, name...), separator...)
 	}
 	keyEnd := len(b.data)
-	if b.data = append(append(b.data, r.Reject...), separator...); r.IsText {
+	if b.data = append(append(b.data, reason...), separator...); r.IsText {
 		b.data = append(b.data, r.Text...)
 	} else {
 		b.data = binary.LittleEndian.AppendUint64(b.data, math.Float64bits(r.number))

@@ -13,12 +13,16 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
 )
 
 // One statement takes up to sendBytes of readings, or rows up to either limit.
 const sendBytes, rowsPerStatement, bytesPerStatement, mostRefusedRows = 16 << 20, 5000, 4 << 20, 20
+
+// mostRefusals is how often in a row a statement of rows is sent again after 53000.
+const mostRefusals = 3
 
 // Save sends all that was loaded, each sensor's readings oldest first, and tells progress how many more have gone.
 // It sends nothing if a time in a repeated hour is ambiguous.
@@ -31,10 +35,20 @@ func (im *Importer) Save(ctx context.Context, progress func(readings int)) error
 			return fmt.Errorf("%s: %w", strings.ReplaceAll(key[1:len(key)-1], separator, "/"), err)
 		}
 	}
+	// Statuses come last, since those of bad readings depend on the values that are stored.
+	first, _ := slices.BinarySearch(keys, statusesKind)
+	if err := im.saveSeries(ctx, keys[:first], progress); err != nil {
+		return err
+	}
+	return im.saveSeries(ctx, keys[first:], progress)
+}
+
+func (im *Importer) saveSeries(ctx context.Context, keys []string, progress func(readings int)) error {
 	var sending errgroup.Group
 	for nth, streams := 0, max(im.Options.Streams, 1); nth < streams; nth++ {
-		s := &sender{Importer: im, nth: nth, progress: progress}
+		s := &sender{Importer: im, nth: nth, progress: progress, lookups: client.Link{Target: im.target, Nth: nth}}
 		sending.Go(func() error {
+			defer s.lookups.Close()
 			for i, key := range keys {
 				// Rows are saved in order, by one connection.
 				if i*streams/len(keys) == nth && key[:1] != rowsKind || nth == 0 && key[:1] == rowsKind {
@@ -49,11 +63,12 @@ func (im *Importer) Save(ctx context.Context, progress func(readings int)) error
 	return sending.Wait()
 }
 
-// sender has one connection. It gathers readings whose keys start with the same group: their kind and their table.
+// sender has one connection for writes, and one for lookups. It gathers readings whose keys start with the same group: their kind and their table.
 type sender struct {
 	*Importer
 	progress func(readings int)
 	fence    client.Fence
+	lookups  client.Link
 	group    string
 	sound    []client.Series
 	// flawed holds the columns of the readings that go straight to the rejected ones.
@@ -67,6 +82,10 @@ func (s *sender) gather(ctx context.Context, names []string, records []record) e
 		return s.saveRows(ctx, names, records)
 	}
 	isText, sensor := s.has(client.TextTable, names[0][1:]), client.Sensor(names[1:])
+	taken, err := s.findTaken(ctx, names[0][1:], sensor, records)
+	if err != nil {
+		return err
+	}
 	for i, r := range records {
 		if s.group != names[0] || s.bytes >= sendBytes || len(s.flawed[0]) == rowsPerStatement {
 			if err := s.send(ctx); err != nil {
@@ -78,6 +97,11 @@ func (s *sender) gather(ctx context.Context, names []string, records []record) e
 			continue
 		}
 		reason, text, _ := strings.Cut(r.value, separator)
+		if reason == ofBadReading {
+			if reason = ""; taken[r.at] {
+				reason = string(backend.RejectedConflict)
+			}
+		}
 		if reason != "" {
 			if !isText {
 				text = fmt.Sprint(numberOf(text))

@@ -19,6 +19,11 @@ type statusSensor struct {
 	client.Sensor
 }
 
+// readingsOf returns a table as an item of FROM whose columns have the usual names, whatever its own are.
+func readingsOf(table string) string {
+	return client.Table(table) + " t (plant, line, device, sensor, ts, value)"
+}
+
 // noteZero takes a status that is bad only in OPC DA, such as 0, where nothing says whose codes they are.
 func (b *block) noteZero(status *reading) {
 	if key := (statusSensor{status.table, status.sensor}); !b.zeros[key] {
@@ -41,7 +46,7 @@ func (im *Importer) checkStoredCodes(ctx context.Context, zeros map[statusSensor
 		for line, devices := range lines {
 			var oldest, newest string
 			found := line
-			rows, _ := connection.Query(ctx, "SELECT device, sensor, first(value, ts), last(value, ts) FROM "+client.Table(line.table)+
+			rows, _ := connection.Query(ctx, "SELECT device, sensor, first(value, ts), last(value, ts) FROM "+readingsOf(line.table)+
 				" WHERE plant = $1 AND line = $2 AND device = ANY($3) AND sensor LIKE '%"+quality.Suffix+"' GROUP BY 1, 2", line.Sensor[0], line.Sensor[1], slices.Compact(slices.Sorted(slices.Values(devices))))
 			_, err = pgx.ForEachRow(rows, []any{&found.Sensor[2], &found.Sensor[3], &oldest, &newest}, func() error {
 				isClassic, isShown := quality.ShowsClassic(newest)
