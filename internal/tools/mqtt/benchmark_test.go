@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -68,13 +69,14 @@ func BenchmarkSubscriber(b *testing.B) {
 // unbounded, as a window, stands for a broker that takes no time. Mosquitto's one thread is otherwise the limit.
 const unbounded = -1
 
-// replay is such a broker. It sends some messages, once it has them, to the first client that subscribes.
+// replay is such a broker. It sends some messages, once it has them, to the first client.
 func replay(listener net.Listener, messages <-chan string) {
 	conn, err := listener.Accept()
 	if err != nil {
 		return
 	}
 	defer conn.Close()
+	go func() { _, _ = io.WriteString(conn, <-messages) }()
 	for in := bufio.NewReader(conn); ; {
 		if head, err := in.Peek(1); err == nil && head[0]>>4 == packets.PUBACK {
 			_, _ = in.Discard(4)
@@ -92,8 +94,12 @@ func replay(listener net.Listener, messages <-chan string) {
 		case *packets.Publish:
 			_, _ = (&packets.Puback{PacketID: request.PacketID, Properties: &packets.Properties{}}).WriteTo(conn)
 		case *packets.Subscribe:
-			_, _ = (&packets.Suback{PacketID: request.PacketID, Reasons: make([]byte, len(request.Subscriptions)), Properties: &packets.Properties{}}).WriteTo(conn)
-			go func() { _, _ = io.WriteString(conn, <-messages) }()
+			granted := bytes.Repeat([]byte{packets.SubackGrantedQoS1}, len(request.Subscriptions))
+			_, _ = (&packets.Suback{PacketID: request.PacketID, Reasons: granted, Properties: &packets.Properties{}}).WriteTo(conn)
+		case *packets.Unsubscribe:
+			_, _ = (&packets.Unsuback{PacketID: request.PacketID, Reasons: make([]byte, len(request.Topics)), Properties: &packets.Properties{}}).WriteTo(conn)
+		case *packets.Pingreq:
+			_, _ = (&packets.Pingresp{}).WriteTo(conn)
 		}
 	}
 }
@@ -124,7 +130,11 @@ func benchmarkSubscriber(b *testing.B, format string, perMessage, oldWindow int)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
-	running.Go(func() { _, _ = Run(ctx, config) })
+	ended := make(chan error, 1)
+	running.Go(func() {
+		_, err := Run(ctx, config)
+		ended <- err
+	})
 
 	var stream strings.Builder
 	messages, devices, sent, start := b.N/perMessage+1, rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 10, 999), map[int]int{}, time.Now().UnixMilli()
@@ -143,7 +153,11 @@ func benchmarkSubscriber(b *testing.B, format string, perMessage, oldWindow int)
 	defer publisher.Close()
 	go func() { _, _ = io.Copy(io.Discard, bufio.NewReader(publisher)) }()
 	connection := cluster.Connect(1)
-	<-subscribed
+	select {
+	case <-subscribed:
+	case err := <-ended:
+		b.Fatal(err)
+	}
 	b.ResetTimer()
 	if oldWindow == unbounded {
 		replayed <- stream.String()[greeting:]

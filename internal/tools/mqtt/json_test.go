@@ -107,7 +107,13 @@ func TestValuesThatAKeyTellsApartAreNotOneSensor(t *testing.T) {
 		{`{"moteid": 1, "data": {"a": 4}, "ts": @}`, `{"moteid": 2, "data": {"a": 85}, "ts": @1}`, "a=4; moteid=1; a,moteid=2=85 +1 name!; moteid=2 +1"},
 		{`{"tags": {"Raum": "x"}, "a": 4, "ts": @}`, `{"tags": {"Raum": "y"}, "a": 5, "ts": @1}`, "tags.Raum='x'; a=4; tags.Raum,tags.Raum=y='y' +1 name!; a,tags.Raum=y=5 +1 name!"},
 		{`{"sensor": "u", "phase": "L1", "value": 1, "ts": @}`, `{"sensor": "u", "phase": "L2", "value": 2, "ts": @}`, "u.phase='L1'; u=1; u.phase,phase=L2='L2' name!; u,phase=L2=2 name!"},
+		{`{"device": {"id": "x"}, "a": 4, "ts": @}`, `{"device": {"id": "y"}, "a": 5, "ts": @1}`, "device.id='x'; a=4; device.id='y' +1; a,device.id=y=5 +1 name!"},
+		{`{"machine": {"nr": 1}, "data": {"a": 4}, "ts": @}`, `{"machine": {"nr": 2}, "data": {"a": 5}, "ts": @1}`, "machine.nr=1; a=4; machine.nr=2 +1; a,machine.nr=2=5 +1 name!"},
+		{`{"end_device_ids": {"eui": "x"}, "a": 4, "ts": @}`, `{"end_device_ids": {"eui": "y"}, "a": 5, "ts": @1}`,
+			"end_device_ids.eui='x'; a=4; end_device_ids.eui='y' +1; a,end_device_ids.eui=y=5 +1 name!"},
 		// These change, and name nothing.
+		{`{"ts": @, "part_serial": "x", "deduplicationId": "1", "order": {"id": 1}, "a": 1}`, `{"ts": @1, "part_serial": "y", "deduplicationId": "2", "order": {"id": 2}, "a": 2}`,
+			"order.id=1; part_serial='x'; deduplicationId='1'; a=1; order.id=2 +1; part_serial='y' +1; deduplicationId='2' +1; a=2 +1"},
 		{`{"ts": @, "mode": "auto", "batch_id": 1, "humid": 4, "line": 230}`, `{"ts": @1, "mode": "hand", "batch_id": 2, "humid": 5, "line": 231}`,
 			"mode='auto'; batch_id=1; humid=4; line=230; mode='hand' +1; batch_id=2 +1; humid=5 +1; line=231 +1"},
 		{`{"sensor": "a", "value": 1, "signal": -60, "unit": "C", "ts": @}`, `{"sensor": "a", "value": 2, "signal": -61, "unit": "C", "ts": @1}`, `{"sensor": "b", "value": 3, "unit": "%", "ts": @}`,
@@ -187,6 +193,11 @@ func TestSenMLIsReadAsItsSpecificationSays(t *testing.T) {
 		{`[{"n": "a", "t": @, "v": 1}, {"n": "b", "t": @, "v": 2, "scale_": 10}]`, "a=1 name!; b=2 name!; b.scale_=10 name!"},
 		{`[{"n": "a", "t": @000, "v": 1}, 5]`, "a=1 now time!; a.t='1710324000000' now time!; 1 refused"},
 		{`[{"n": "a", "v": 1, "ts": @, "quality": "Bad"}]`, "a=1 bad!; a.quality='Bad'"},
+		{`[{"bu": "A"}, {"n": "a", "t": @, "v": 1}, {"n": "b", "t": @, "v": 2}]`, "a=1; b=2"},
+		{`[{"bt": -60}, {"n": "a", "v": 1}]`, "a=1 +7140"},
+		{`[{"bn": "/3/", "bt": @, "n": "1", "vlo": "1:2"}, {"n": "2", "v": 3}]`, "/3/1.vlo='1:2'; /3/2=3"},
+		{`[{"bn": "a", "bt": @, "bver": 11, "v": 1}]`, `[{"bn": "c", "bt": @, "bver": "11", "v": 1}]`, "a=1 name!; c=1 name!"},
+		{`[{"n": "a", "t": 268435455, "v": 1}, {"n": "b", "t": 268435456, "v": 2}]`, "a=1 +2.68442655e+08; b=2 -1.441888544e+09"},
 		{`{"n": 1, "v": 230, "bt": 3.3}`, "n=1 now; v=230 now; bt=3.3 now"},
 	}...)
 }

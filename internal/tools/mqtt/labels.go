@@ -35,6 +35,8 @@ func (f *jsonFormat) readLabels(o *object) {
 			if m.value.IsObject() {
 				f.readEnvelope(o, m)
 			}
+		case m.role == readingKey && m.word.namesSource && m.value.IsObject():
+			f.readEnvelope(o, m)
 		case m.role == readingKey && (m.word.textIdentifies || o.hasValue) && o.mayIdentify(m) && !f.isMeasured(o, m):
 			m.isLabel = true
 			o.addLabel(m.key, m.value.String())
@@ -71,7 +73,7 @@ func (f *jsonFormat) readEnvelope(o *object, envelope *member) {
 	envelope.value.ForEach(func(key, value gjson.Result) bool {
 		m, flat := member{key: key.Str, word: f.wordOf(key.Str), value: value}, object{}
 		switch path := envelope.key + "." + m.key; {
-		case m.word.role == timeKey && looksLikeTime(&m, f.m.arrived):
+		case m.word.role == timeKey && !envelope.word.namesSource && looksLikeTime(&m, f.m.arrived):
 			f.suspectTime(path)
 		case m.word.role == ignoredKey || value.Num != math.Trunc(value.Num):
 		case (flat.mayIdentify(&m) || areLabels && value.Type == gjson.String && !m.word.isLoose) && !f.wordOf(path).isSensor:

@@ -24,21 +24,15 @@ var errNoRecord = errors.New("a record of SenML must be an object")
 
 var senMLLabels = []string{"bn", "bt", "bu", "bv", "bs", "bver", "n", "u", "v", "vs", "vb", "vd", "s", "t", "ut"}
 
-// isSenML reports whether a message is a pack, or a lone record. Its first record must have a name, or be nothing else.
+// isSenML reports whether a message is a pack, or a lone record. Its first value must have a name, and only records with base fields may come before that.
 func isSenML(whole gjson.Result) bool {
 	// Most messages are told by their first key. A pack's may be any.
 	if rest := strings.TrimLeft(whole.Raw, "{ \t\r\n\""); whole.IsObject() && !slices.Contains(senMLLabels, rest[:max(strings.IndexByte(rest, '"'), 0)]) {
 		return false
 	}
-	var hasBase, hasName, hasValue, hasOthers bool
-	first := whole
-	if whole.IsArray() {
-		first = whole.Get("0")
-	}
-	if !first.IsObject() {
-		return false
-	}
-	first.ForEach(func(key, value gjson.Result) bool {
+	var hasBase, hasName, hasValue, hasOthers, hasAnyBase bool
+	note := func(key, value gjson.Result) bool {
+		hasAnyBase = hasAnyBase || strings.HasPrefix(key.Str, "b") && slices.Contains(senMLLabels, key.Str)
 		switch isText := value.Type == gjson.String; key.Str {
 		case "bn", "n":
 			hasName, hasBase = hasName || isText, hasBase || isText && key.Str == "bn"
@@ -50,8 +44,19 @@ func isSenML(whole gjson.Result) bool {
 			hasOthers = hasOthers || !slices.Contains(senMLLabels, key.Str)
 		}
 		return true
-	})
-	return hasName && hasValue && (whole.IsArray() || !hasOthers) || hasBase && !hasOthers
+	}
+	isPack := func() bool { return hasName && hasValue && (whole.IsArray() || !hasOthers) || hasBase && !hasOthers }
+	if whole.IsObject() {
+		whole.ForEach(note)
+	} else if whole.IsArray() {
+		whole.ForEach(func(_, record gjson.Result) bool {
+			if record.IsObject() {
+				record.ForEach(note)
+			}
+			return hasAnyBase && !hasValue && !isPack()
+		})
+	}
+	return isPack()
 }
 
 // record is one of a pack, with the base fields that hold for it.
@@ -132,7 +137,7 @@ func (f *jsonFormat) walkPack(pack gjson.Result, s scope) {
 
 // doubtOfMeaning is set if the specification forbids a reader that knows no more than this one to use the pack.
 func (r *record) doubtOfMeaning() *doubt {
-	if version := r.fields["bver"]; version.Num > senMLVersion {
+	if version := r.fields["bver"]; version.Float() > senMLVersion {
 		return newDoubt(doubtfulName, "bver", "the pack's %s is %.20s, and only SenML's versions up to %d are known", version.Raw, senMLVersion)
 	}
 	for i := 0; i < len(r.others); i += 2 {

@@ -24,8 +24,8 @@ var (
 		`^(mote|slave|cavity|nest|lane|slot|rack|ch|chan|imei|sn)(no|num)?$`)
 	likeID = regexp.MustCompile(`(?i:(humid|liquid|fluid|grid|acid|solid|valid|turbid|rapid|hybrid|oxid|orid|noid|(^|[^a-z])(lid|mid|pid|snr|sinr)))\W*$`)
 	// occasion matches the plain heading of what numbers a message, or names the work or the trouble of the moment.
-	occasion = regexp.MustCompile(`(message|msg|packet|frame|request|event|record|row|seq|sequence|sample|scan|trace|correlation|transaction|` +
-		`order|batch|lot|job|part|product|article|recipe|program|shift|operator|cycle|step|tool|error|alarm|fault|state|mode)(uu)?(id|nr|no|num|number|name)$|^(seq|sequence)$`)
+	occasion = regexp.MustCompile(`(message|msg|packet|frame|request|event|record|row|seq|sequence|sample|scan|trace|correlation|deduplication|transaction|` +
+		`order|batch|lot|job|part|product|article|recipe|program|shift|operator|cycle|step|tool|error|alarm|fault|state|mode)(uu|serial)?(id|nr|no|num|number|name)$|(part|product|article)serial$|^(seq|sequence)$`)
 	remark = regexp.MustCompile(`^(note|comment|remark|description|message|state|substituted|annotated|annotation)s?$`)
 )
 
