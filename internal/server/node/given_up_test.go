@@ -56,18 +56,26 @@ func backfill(t *testing.T, c *nodetest.Cluster, query string) error {
 
 func TestABackfillIsRefusedWhereOnlyMemoryHasItsReadings(t *testing.T) {
 	t.Parallel()
-	c := startAfterAnEarlierRecovery(t, 1)
-	c.Await(0, "", "ALTER TABLE readings SET (backfill = on)")
-	if err := backfill(t, c, givenUpReadings); client.Code(err) != "55000" || !strings.Contains(err.Error(), "shoal recover gave up") {
-		t.Fatalf("a backfill of readings that no file has gets %v", err)
-	}
-	c.Finalize(0)
-	for range 2 {
-		if err := backfill(t, c, givenUpReadings); err != nil {
-			t.Fatal(err)
-		}
-		c.Await(0, "t", "SELECT count(*) > 0 FROM shoal.segments")
-		c.Await(0, "20000", "SELECT count(*) FROM readings WHERE sin(value) < 2")
+	for name, remedy := range map[string]func(*nodetest.Cluster){
+		"finalize": func(c *nodetest.Cluster) { c.Finalize(0) },
+		"delete":   func(c *nodetest.Cluster) { c.Await(0, "", "DELETE FROM readings WHERE ts < '2024-01-02'") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startAfterAnEarlierRecovery(t, 1)
+			c.Await(0, "", "ALTER TABLE readings SET (backfill = on)")
+			if err := backfill(t, c, givenUpReadings); client.Code(err) != "55000" || !strings.Contains(err.Error(), "shoal recover gave up") {
+				t.Fatalf("a backfill of readings that no file has gets %v", err)
+			}
+			remedy(c)
+			for range 2 {
+				if err := backfill(t, c, givenUpReadings); err != nil {
+					t.Fatal(err)
+				}
+				c.Await(0, "t", "SELECT count(*) > 0 FROM shoal.segments")
+				c.Await(0, "20000", "SELECT count(*) FROM readings WHERE sin(value) < 2")
+			}
+		})
 	}
 }
 
