@@ -1,11 +1,15 @@
 package sql
 
 import (
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/backup"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/settings"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/version"
 )
 
 // Backup implements system.Session.
@@ -22,12 +26,22 @@ func (x *execution) KeepsOldFunctions(view *catalog.View) bool {
 	return bind.KeepsOldFunctions(x.catalog, view)
 }
 
-// IsFirstReleaseBackup implements system.Session. That program does not name itself, and skips
-// the kinds of table that it does not know. Later ones send the same query, and turn off the idle timeout.
-func (x *execution) IsFirstReleaseBackup() bool {
+// CheckBackupCommand implements system.Session. Those up to release 0.5.0 do not name themselves, and list the tables by one query.
+// All but the first turn off the idle timeout.
+func (x *execution) CheckBackupCommand() error {
 	const query = "SELECT kind, name, coalesce(statement, '') FROM shoal.definitions ORDER BY position"
-	s := x.session.settings.current
-	return x.source.Text == query && s.ReadOnly && s.Isolation == settings.RepeatableRead && s.OwnTimeouts.IdleInTransaction == nil
+	s, harm := x.session.settings.current, ""
+	switch backsUp := s.ReadOnly && s.Isolation == settings.RepeatableRead; {
+	case x.source.Text != query:
+		return nil
+	case backsUp && s.OwnTimeouts.IdleInTransaction == nil:
+		harm = "the backup command of release 0.1.0 would leave out the text readings of this cluster"
+	case (backsUp || x.session.restore.Joined()) && x.catalog.ClusterVersion >= version.V7:
+		harm = "the backup and restore commands of releases before 0.6.0 would change the results of this cluster's views and roll-ups"
+	default:
+		return nil
+	}
+	return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "%s; use the program that the nodes run", harm)
 }
 
 // Restore implements system.Session.
@@ -38,7 +52,7 @@ func (s committing) NoteClosed(tables map[string]catalog.TableID) { s.restore.No
 
 // author describes the session's writes of tables that it named in a stored catalog, which may be nil.
 func (s *Session) author(named *catalog.Catalog) backend.Author {
-	return s.restore.Sign(backend.Author{Named: named, Holder: s.transaction.Pending.Holder()})
+	return s.restore.Sign(backend.Author{Named: named, Holder: s.transaction.Pending.Holder(), Deadline: s.deadline})
 }
 
 // checkRestored fails if a statement uses a table of which only a part may be there.

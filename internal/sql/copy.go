@@ -183,6 +183,10 @@ func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder, moreFollows
 	if err != nil {
 		return err
 	}
+	// Rows are saved over any deletion, so a node that was paused within the input must not go on.
+	if err := x.session.checkDeadline(x.ctx); err != nil {
+		return err
+	}
 	x.last = x.last && !moreFollows()
 	if !x.alone() && !x.session.keepsSnapshot() {
 		// The keys are about to be looked up, and the input may have outlasted the snapshot.

@@ -14,8 +14,6 @@ type WriteOptions struct {
 	Snapshot *Snapshot
 	// Since, unless it is 0, is the stamp at which the request began, or read what it writes. It undoes no DELETE after that.
 	Since topology.Stamp
-	// Deadline is also the last stamp at which the write may decide to keep a reading as rejected. Since covers only those that it saves.
-	Deadline Deadline
 	// Charge, if it is set, is asked before WriteTogether holds that many bytes of one device at once.
 	Charge func(bytes int) error
 	// Turn spares the first batch its wait for room.

@@ -76,7 +76,9 @@ type Post struct {
 	hosts map[string]keys.Key
 }
 
-func (p *Post) author() backend.Author { return backend.Author{Named: p.Snapshot.Catalog} }
+func (p *Post) author() backend.Author {
+	return backend.Author{Named: p.Snapshot.Catalog, Deadline: p.Deadline}
+}
 
 // Save decodes whole entries, and writes their readings. After an error, some of the readings may be saved.
 func (s *Saver) Save(ctx context.Context, p *Post, decoder *lineproto.Decoder, text []byte) error {
@@ -100,7 +102,7 @@ func (s *Saver) write(ctx context.Context, p *Post, pieces iter.Seq[*lineproto.B
 	// Gateways that flush together then queue behind each other, and not ahead of queries.
 	_ = p.Task.Enter() // If the sender has gone, the pieces end early.
 	var stream backend.ReadingStream
-	untimedBefore, options := p.Untimed, backend.WriteOptions{By: p.author(), Since: p.Snapshot.Stamp, Deadline: p.Deadline, Turn: p.Turn, WithStatuses: true}
+	untimedBefore, options := p.Untimed, backend.WriteOptions{By: p.author(), Since: p.Snapshot.Stamp, Turn: p.Turn, WithStatuses: true}
 	isKeptBySender := p.Forbidden || p.Deferred > 0
 	for piece := range pieces {
 		var rejections []backend.Rejection

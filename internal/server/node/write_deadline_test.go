@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -66,4 +68,34 @@ func TestAWriteAfterItsDeadlineSavesNothing(t *testing.T) {
 	c.Await(0, "", "ALTER TABLE readings SET (reorder_window = '1s')")
 	post(strconv.Itoa(post("?", "", http.StatusNoContent)+500), line+" 1710324000000000000", http.StatusServiceUnavailable)
 	c.Await(0, "0", "SELECT count(*) FROM rejected_readings")
+}
+
+// slowInput gives its text only after a call, as a node that was paused within a COPY would get it.
+type slowInput struct {
+	io.Reader
+	wait func()
+}
+
+func (s slowInput) Read(into []byte) (int, error) {
+	s.wait()
+	return s.Reader.Read(into)
+}
+
+func TestACopyThatOutlastsItsDeadlineAddsNoRowsAndNoRejectedReadings(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	c.Await(0, "", "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2025-03-02', 2)")
+	for _, each := range []struct{ table, line, keptIn string }{{"orders", "1\n", "orders"}, {"readings", "p\tl\td\ts\t2025-03-01\t1\n", "rejected_readings"}} {
+		connection := c.Connect(0)
+		var deadline int64
+		if err := connection.QueryRow(t.Context(), "SELECT shoal.set_deadline(shoal.stamp() + 1000)").Scan(&deadline); err != nil {
+			t.Fatal(err)
+		}
+		input := slowInput{strings.NewReader(each.line), func() { c.Await(0, "t", fmt.Sprint("SELECT shoal.stamp() > ", deadline)) }}
+		_, err := connection.PgConn().CopyFrom(t.Context(), input, "COPY "+each.table+" FROM STDIN")
+		if err == nil || !strings.Contains(err.Error(), "deadline") {
+			t.Errorf("a COPY into %s gets %v", each.table, err)
+		}
+		c.Await(0, "0", "SELECT count(*) FROM "+each.keptIn)
+	}
 }

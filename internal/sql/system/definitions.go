@@ -30,9 +30,8 @@ type definition struct {
 
 func definitions() *View {
 	view := newView(catalog.AnyRole, func(s Session) ([]definition, error) {
-		if s.IsFirstReleaseBackup() {
-			return nil, sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState,
-				"the backup command of release 0.1.0 would leave out the text readings of this cluster; use the program that the nodes run")
+		if err := s.CheckBackupCommand(); err != nil {
+			return nil, err
 		}
 		hidden := func(id catalog.TableID) int64 { return s.Catalog().Retention(id).Freed }
 		if snapshot, err := s.Backup().Snapshot(); err == nil {

@@ -35,9 +35,8 @@ type Session interface {
 	Admin() backend.Admin
 	Backup() backup.Source
 	Restore() *backup.Restore
-	// IsFirstReleaseBackup reports whether the statement is the one with which the backup command of
-	// release 0.1.0 lists the tables.
-	IsFirstReleaseBackup() bool
+	// CheckBackupCommand fails if the statement is that of an earlier release's backup or restore, which would do harm.
+	CheckBackupCommand() error
 	// KeepsOldFunctions reports whether a view needs catalog.FunctionsOption to be made again as it is.
 	KeepsOldFunctions(*catalog.View) bool
 	// MoveRejected backfills the rejected readings of a table that pass a condition, and returns

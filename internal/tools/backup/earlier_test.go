@@ -101,3 +101,21 @@ func TestTheFirstReleasesBackupIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAFinalizedClusterRefusesTheLastReleasesBackupAndRestore(t *testing.T) {
+	const list = `SELECT kind, name, coalesce(statement, '') FROM shoal.definitions ORDER BY position`
+	cluster := nodetest.Start(t, 1, nodetest.Unfinalized)
+	for _, isFinalized := range []bool{false, true} {
+		if isFinalized {
+			cluster.Finalize(0)
+		}
+		// An import begins with neither.
+		for begin, isRefused := range map[string]bool{"BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY": isFinalized, "SELECT shoal.join_restore()": isFinalized, "SELECT 1": false} {
+			connection := cluster.Connect(0)
+			mustRun(t, connection, "SET idle_in_transaction_session_timeout = 0", begin)
+			if _, err := connection.Exec(t.Context(), list); isRefused != (err != nil) || isRefused && !strings.Contains(err.Error(), "the program that the nodes run") {
+				t.Errorf("after %s, finalized %t: %v", begin, isFinalized, err)
+			}
+		}
+	}
+}

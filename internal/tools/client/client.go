@@ -153,9 +153,9 @@ type Definition struct {
 }
 
 // Definitions lists the cluster's tables, views and settings, in an order in which they
-// can be made again.
+// can be made again. Nodes know earlier releases' commands by their query, which this must not repeat.
 func Definitions(ctx context.Context, connection *pgx.Conn) ([]Definition, error) {
-	rows, _ := connection.Query(ctx, `SELECT kind, name, coalesce(statement, '') FROM shoal.definitions ORDER BY position`)
+	rows, _ := connection.Query(ctx, `SELECT kind, name, coalesce(statement, '') AS statement FROM shoal.definitions ORDER BY position`)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[Definition])
 }
 

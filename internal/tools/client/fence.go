@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/system/wait"
-	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
@@ -21,8 +20,8 @@ const tick = time.Millisecond
 type Fence struct {
 	// open is the deadline of a try that a node may have yet to read, or 0. It was window ahead of the clock.
 	open, window topology.Stamp
-	// refusals counts the statements that may have been refused for their deadline.
-	refusals int
+	// slowest is the longest that a node has taken to answer a statement.
+	slowest time.Duration
 }
 
 // Deadline returns that of the next try, which has so long to begin. now returns a recent stamp.
@@ -48,10 +47,9 @@ func (f *Fence) Close() { f.open = 0 }
 
 // Write makes a try that is one statement.
 func (f *Fence) Write(ctx context.Context, connection *pgx.Conn, statement func() error) error {
-	// A statement begins only once all its parameters have arrived, which takes longer on a slow link.
-	const leastPatience, mostDoublings = 5 * time.Second, 4
-	patience := leastPatience << min(f.refusals, mostDoublings)
-	deadline, err := f.Deadline(ctx, patience, func() (stamp topology.Stamp, err error) {
+	// A statement must have all its input, and have found the readings that it rejects, in time. That takes longer on a slow link.
+	const leastPatience = 5 * time.Second
+	deadline, err := f.Deadline(ctx, max(leastPatience, 2*f.slowest), func() (stamp topology.Stamp, err error) {
 		if err = connection.QueryRow(ctx, "SELECT shoal.stamp()").Scan(&stamp); Code(err) == pgerrcode.UndefinedFunction {
 			return 0, nil
 		}
@@ -68,9 +66,7 @@ func (f *Fence) Write(ctx context.Context, connection *pgx.Conn, statement func(
 	sent := time.Now()
 	if err = statement(); err == nil || Code(err) != "" {
 		f.Close()
-	}
-	if Code(err) == sqlstate.Overloaded && time.Since(sent) > patience/2 {
-		f.refusals++
+		f.slowest = max(f.slowest, time.Since(sent))
 	}
 	return err
 }

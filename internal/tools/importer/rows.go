@@ -17,6 +17,7 @@ import (
 
 	"shoal/internal/tools/client"
 	"shoal/internal/tools/parquetcsv"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
 
@@ -173,13 +174,13 @@ func (f *field) readTime(text string) (types.Value, error) {
 	return types.NewTimestamp(hour.readings[0].at), err
 }
 
-// saveRows cannot try again, since rows must not be saved twice. It halves rows that the table refuses until it has
+// saveRows tries again only after a refusal, since rows must not be saved twice. It halves rows that the table refuses until it has
 // found the one at fault, and gives up if there are many.
 func (s *sender) saveRows(ctx context.Context, key []string, rows []record) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.target.With(ctx, 0, func(connection *pgx.Conn) error {
-		for most := rowsPerStatement; len(rows) > 0; {
+		for most, refusals := rowsPerStatement, 0; len(rows) > 0; {
 			body, count := bytes.NewBufferString(client.CopyHeader), 0
 			for ; count < min(len(rows), most) && body.Len() < bytesPerStatement; count++ {
 				body.WriteString(rows[count].value)
@@ -193,6 +194,10 @@ func (s *sender) saveRows(ctx context.Context, key []string, rows []record) erro
 			switch code := client.Code(err); {
 			case err == nil:
 				s.report.Saved, rows, most = s.report.Saved+int64(count), rows[count:], min(2*most, rowsPerStatement)
+				refusals = 0
+			case code == sqlstate.Overloaded && refusals < mostRefusals:
+				// If it was too slow for its deadline, the next has a later one.
+				refusals++
 			case !pgerrcode.IsIntegrityConstraintViolation(code) && !pgerrcode.IsDataException(code) && code != pgerrcode.ProgramLimitExceeded || s.refusedRows == mostRefusedRows:
 				return fmt.Errorf("%s: stopped at line %d: %w", key[1], rows[0].at, err)
 			case count == 1:
