@@ -12,4 +12,4 @@ Ending that takes a read before every write with statuses, or a new command that
 
 **Test.** `TestABadStatusIsNotSavedBesideAnotherRowsValue`.
 
-**Cost.** One query for each 5,000 bad statuses of a sensor.
+**Cost.** One query for each 5,000 bad statuses of a sensor. In one run each on a busy machine, 10 sensors with a million readings took 2.6 s, and 3.1 s with 0.5.0's command. 20,000 sensors that each had a bad status took 4.0 s, and 1.5 s.

@@ -9,3 +9,5 @@
 **Fix.** More headings must keep one value, and the rows are asked whether a column's numbers take turns or cover the same times.
 
 **Test.** `TestDevicesThatAColumnOfNumbersTellsApartAreNotMerged`.
+
+**Later.** Numbers written as `1.0` and `2.0` still passed. `TestDevicesTakeTurnsAlsoIfTheirNumbersHaveAPoint`.

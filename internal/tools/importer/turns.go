@@ -64,7 +64,8 @@ func (d *deviceRows) groupsBy(column int) (groups [][]int) {
 	for i, r := range d.rows {
 		at, isKnown := positions[r.cell(column)]
 		if !isKnown {
-			if !isDigits(r.cell(column)) || len(groups) == mostDevices {
+			// A data frame writes 2.0 once a column has a gap.
+			if !isDigits(strings.TrimSuffix(r.cell(column), ".0")) || len(groups) == mostDevices {
 				return nil
 			}
 			at, positions[r.cell(column)], groups = len(groups), len(groups), append(groups, nil)
