@@ -54,6 +54,12 @@ func (c *change) queryHidden(x *execution, emit func([][]types.Value) error) err
 	if c.Kind != bind.Delete || !hides(c.Table.ID) {
 		return nil
 	}
+	for _, p := range c.kept {
+		// A statement that has started again has one result of each, so nothing would confirm a match.
+		if c.query == c.keeping && slices.ContainsFunc(p.tables, func(table *catalog.Table) bool { return hides(table.ID) }) {
+			return nil
+		}
+	}
 	var consulted []catalog.TableID
 	plan.Visitor{Node: func(n plan.Node) {
 		if scan, isScan := n.(*plan.Scan); isScan && scan.Rollup == nil && hides(scan.Table.ID) && scan.Columns[0].ID != c.Target {

@@ -8,6 +8,6 @@
 
 **Not chosen.** The third pass alone: deleting the ten oldest readings would take ten shown and ten hidden ones. Refusing where the two differ: some rows are hidden at all times, so a nightly clean-up would always fail.
 
-**Not changed.** A hidden row that matches only by a hidden partner stays, as in 0.5.0, and a longer retention shows it again.
+**Not changed.** A hidden row that matches only by a hidden partner stays, as in 0.5.0, and a longer retention shows it again. So do hidden rejected readings if their `DELETE` has started again after a conflict, and reads hidden rows in a part that then runs only once. No test covers that.
 
 **Tests.** `TestALongerRetentionBringsBackNothingThatWasDeleted`, `TestADeleteSparesHiddenReadingsWhosePartnersInAWithAreHiddenToo`.

@@ -84,6 +84,7 @@ func TestADeleteSparesHiddenReadingsWhosePartnersInAWithAreHiddenToo(t *testing.
 	for _, table := range []string{"text_readings", "rejected_readings"} {
 		c.Await(0, "", "WITH kept AS MATERIALIZED (SELECT ts FROM readings) DELETE FROM "+table+" WHERE ts NOT IN (SELECT ts FROM kept)")
 		c.Await(0, "", "DELETE FROM "+table+" WHERE ts NOT IN (SELECT ts FROM times)")
+		c.Await(0, "", "DELETE FROM "+table+" WHERE ts NOT IN (SELECT ts FROM readings LIMIT 1000)")
 	}
 	c.Await(0, "", "WITH kept AS (SELECT ts FROM readings) DELETE FROM rejected_readings WHERE ts NOT IN (SELECT ts FROM kept) RETURNING (SELECT count(*) FROM kept)")
 	c.Await(0, "", "ALTER TABLE readings RESET (retention)")
