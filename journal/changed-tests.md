@@ -754,3 +754,20 @@ A tester who wrote none of these read their changed tests against `9f7c1dcd`. Fo
 | `TestAMigrationThatIsKilled…` | It kills from the start on, and not after `ready` | Stricter: `ready` now comes after the migration |
 | `segments` `TestCopiesAreVerified…`, `meta` `TestEachLogIsBoundedByItself` | One node's copies in a third of the time; a flood over two days | The same |
 | The router's, `admission`'s and `cpu`'s | Moved and renamed | The same. No limit or count changed |
+
+## Deadlines, inputs, functions and defaults
+
+A model that wrote none of these changes read them.
+
+| Test | Verdict |
+| --- | --- |
+| `TestABackfillIsRefusedWhereOnlyMemoryHasItsReadings` | Weaker, and restored. It no longer showed that a `DELETE` ends the refusal, and now tries both remedies |
+| `TestHistoryThatAnEarlierReleaseGaveUpLeavesMemory` | Stricter. It was skipped |
+| `storage`'s random tests | As strict. The function that they called is gone, and the model still checks every reading |
+| `TestSuccessMeansKept`, `TestARowWithTooManyCellsIsRefusedEvenIfTheLastIsEmpty`, and two of MQTT's on doubtful readings | As strict. Each had demanded a bug, and the comparisons are still exact |
+| The cookbook's shifts, the console's filters, and the tests that named `GRANT SELECT`, another database or several buckets | As strict. What they no longer try has a test of its own |
+| The differential test, with `C.UTF-8` and a wider alphabet of patterns | As strict for today's functions. The old letters, which roll-ups still use, are compared with PostgreSQL only by the queries with `COLLATE "C"` |
+| The backup's property test | Stricter. Its histories are others of the same generator and count |
+
+That model changed one test itself, and no second has read that. Two cases of `TestALongerRetentionBringsBackNothingThatWasDeleted` demanded that `value >= (SELECT max(value) ...)` takes a hidden 40 beside a hidden 50.
+They now demand that [it stays](bugs/a-delete-took-hidden-readings-that-had-partners.md), and five cases are new.
