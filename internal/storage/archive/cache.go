@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -75,7 +76,7 @@ func (c *cache) add(b block, frames []byte) {
 	if err != nil {
 		return
 	}
-	_, err = file.Write(frames)
+	_, err = file.Write(bytes.Clone(frames)) // A vfs.File may change what it is given, and reads still wait for these.
 	if c.blocks.Add(b, time.Now().UnixNano()); errors.Join(err, file.Close()) != nil {
 		c.blocks.Remove(b)
 	}
@@ -103,7 +104,7 @@ func (a *Archive) TrimCache() {
 	for b, used, found := blocks.GetOldest(); found && used < before; b, used, found = blocks.GetOldest() {
 		blocks.Remove(b)
 	}
-	if bytes := a.CacheBytes(); bytes > 0 {
-		a.cache.blocks.Resize(int(max(1, min((bytes+a.config.Room())/cacheShare, mostCacheBytes)/blockBytes)))
+	if size := a.CacheBytes(); size > 0 {
+		a.cache.blocks.Resize(int(max(1, min((size+a.config.Room())/cacheShare, mostCacheBytes)/blockBytes)))
 	}
 }
