@@ -56,6 +56,7 @@ func post(c *nodetest.Cluster, lines int, line func(i int) string) error {
 }
 
 func TestADevicesReadingsOfOneRequestAppearTogether(t *testing.T) {
+	tier.NoRace(t)
 	tier.Long(t)
 	c := nodetest.Start(t, 1)
 	reader, writer := c.Connect(0), c.Connect(0)

@@ -88,6 +88,7 @@ func countRejected(t *testing.T, r *Range, stamp topology.Stamp, text string) (c
 }
 
 func TestOneRejectedTextForManyReadingsFitsInMemory(t *testing.T) {
+	tier.NoRace(t)
 	tier.Long(t)
 	text := strings.Repeat("x", 60_000)
 	for _, shape := range [][2]int{{1, 1000}, {1000, 1}} {
@@ -106,6 +107,7 @@ func TestOneRejectedTextForManyReadingsFitsInMemory(t *testing.T) {
 }
 
 func TestOneTextForManySensorsFitsInMemory(t *testing.T) {
+	tier.NoRace(t)
 	const sensors = 1500
 	r, text := newSmall(t), strings.Repeat("x", 60_000)
 	applyWithinBudget(t, r, 1, command.EncodeWrite(nil, command.Terms{}, oneText(readingsTable, text, sensors, 1)))
@@ -122,6 +124,7 @@ func TestOneTextForManySensorsFitsInMemory(t *testing.T) {
 }
 
 func TestDeletingARowOfEachPackUnpacksNoOther(t *testing.T) {
+	tier.NoRace(t)
 	const packs = 40
 	r, text := newSmall(t), strings.Repeat("x", 15_000)
 	r.Apply(1, command.Rejection{Reason: "future"}.Encode(nil, oneText(rejectedTable, text, packs, rowtxn.PackRows)))

@@ -19,6 +19,7 @@ import (
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/monitor"
+	"shoal/internal/tests/tier"
 )
 
 func newBareAPI(t *testing.T) (*api, caller) {
@@ -72,6 +73,7 @@ func TestABodyThatIsCutOffAnywhereIsWorthSendingAgain(t *testing.T) {
 }
 
 func TestAListOfRefusalsStaysWithinTheBudget(t *testing.T) {
+	tier.NoRace(t)
 	a, from := newBareAPI(t)
 	body := `{"count": 1, "first": [` + strings.Repeat("{},", 1<<20) + "{}]}"
 	var before, after runtime.MemStats

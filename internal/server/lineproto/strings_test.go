@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"shoal/internal/system/cpu"
+	"shoal/internal/tests/tier"
 )
 
 // decodeTexts returns a body's strings, and how many of its readings and lines are of another kind.
@@ -40,6 +41,7 @@ func TestStringsEscapeOnlyQuotesAndBackslashes(t *testing.T) {
 }
 
 func TestLineWithMillionsOfTagsIsRefusedInLittleMemory(t *testing.T) {
+	tier.NoRace(t)
 	const size = 48 << 20
 	for name, line := range map[string]string{
 		"tags":              tags + strings.Repeat(",a=b", size/4) + " value=1",

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 type postReply struct{ Status, Saved, Rejected, Refused int }
@@ -29,6 +30,7 @@ func postLines(ctx context.Context, c *nodetest.Cluster, body string) (reply pos
 
 // A gateway drops a post that got 400. It sends one that got 503 again, which would double its saved lines that have no timestamp.
 func TestANodeWithNoRoomLeavesNewSensorsWithTheirSender(t *testing.T) {
+	tier.NoRace(t)
 	const limit, known = 512 << 20, "readings,plant=p,line=l,device=known"
 	c := nodetest.Start(t, 1)
 	// It may take a few tries for the node to find that it is full.

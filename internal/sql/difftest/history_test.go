@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 // chartQuery returns one of hours of the line, as a dashboard would ask. Its reference reads single readings.
@@ -35,6 +36,7 @@ func (l *busyLine) chartQuery() query {
 }
 
 func TestAnswersFromTheSummariesOfSegmentsMatchPlainOnes(t *testing.T) {
+	tier.Long(t)
 	cluster := nodetest.Start(t, 1, nodetest.SealSoon)
 	url := cluster.SQLURL(0)
 	l := &busyLine{t: t, random: rand.New(rand.NewPCG(*seed, 3)), servers: []*pgconn.PgConn{connect(t, url)}, now: dataStart}

@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/system/memory"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -74,6 +75,7 @@ func TestAQueryThatHasRunBeforeStillCountsItsMemory(t *testing.T) {
 }
 
 func TestSummariesAskForMemoryBeforeTheyTakeIt(t *testing.T) {
+	tier.NoRace(t)
 	c := sqltest.New(t)
 	for _, text := range []string{
 		"SELECT state_agg(to_timestamp(g), g * 1e300::float8) IS NULL FROM generate_series(1, 300000) g",

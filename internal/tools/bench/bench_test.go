@@ -167,6 +167,7 @@ func TestAnAcknowledgedWriteThatIsLostVoidsTheRun(t *testing.T) {
 }
 
 func TestANodeThatIsDownIsLeftOutOrTriedInVain(t *testing.T) {
+	tier.NoRace(t)
 	cluster := startCluster(t)
 	config, manifest := smallRun(t, cluster, "veltra"), cluster.Manifest()
 	gone := httptest.NewServer(nil)

@@ -7,10 +7,12 @@ import (
 	"strings"
 	"testing"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/mqtt/mqtttest"
 )
 
 func TestPahoKeepsNoMessageThatItHasHandedOver(t *testing.T) {
+	tier.NoRace(t)
 	const messages, size = 100, 1 << 20
 	broker := mqtttest.Start(t)
 	s := &subscriber{Config: Config{Broker: &url.URL{Scheme: "mqtt", Host: broker.Address}, ClientID: "mine", Topics: []string{"#"}, Log: slog.New(slog.DiscardHandler)}, session: new(session), poster: new(poster)}

@@ -5,12 +5,14 @@ import (
 	"io"
 	"testing"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/cli/clitest"
 	"shoal/internal/tools/torture"
 )
 
 // A terminal sends Ctrl-C to the nodes too.
 func TestANodeThatEndsIsAViolationUnlessTheRunWasInterrupted(t *testing.T) {
+	tier.Long(t)
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
 	a, err := torture.StartArena(ctx, torture.Config{Program: clitest.Program(t), Output: io.Discard}, t.TempDir(), 2, nil)

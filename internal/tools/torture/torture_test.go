@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shoal/internal/system/objects/s3test"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/cli/clitest"
 	"shoal/internal/tools/torture"
 )
@@ -16,6 +17,7 @@ func TestMain(m *testing.M) { clitest.Main(m) }
 func TestPromisesHold(t *testing.T) { runScenarios(t, "", torture.Scenarios()...) }
 
 func TestPromisesHoldWithHistoryInABucketThatFails(t *testing.T) {
+	tier.Long(t)
 	server := s3test.Start(t)
 	server.SetFaults(s3test.Sometimes(1, 10, append(s3test.Passing, s3test.FlipReply)...))
 	for name, value := range server.Variables {
@@ -27,6 +29,9 @@ func TestPromisesHoldWithHistoryInABucketThatFails(t *testing.T) {
 func runScenarios(t *testing.T, bucket string, scenarios ...string) {
 	for _, scenario := range scenarios {
 		t.Run(scenario, func(t *testing.T) {
+			if scenario != "minority" {
+				tier.Long(t)
+			}
 			if scenario != "overload" && scenario != "hubs" && scenario != "standing" { // Each would starve the others.
 				t.Parallel()
 			}
