@@ -111,6 +111,11 @@ func TestValuesThatAKeyTellsApartAreNotOneSensor(t *testing.T) {
 		{`{"machine": {"nr": 1}, "data": {"a": 4}, "ts": @}`, `{"machine": {"nr": 2}, "data": {"a": 5}, "ts": @1}`, "machine.nr=1; a=4; machine.nr=2 +1; a,machine.nr=2=5 +1 name!"},
 		{`{"end_device_ids": {"eui": "x"}, "a": 4, "ts": @}`, `{"end_device_ids": {"eui": "y"}, "a": 5, "ts": @1}`,
 			"end_device_ids.eui='x'; a=4; end_device_ids.eui='y' +1; a,end_device_ids.eui=y=5 +1 name!"},
+		{`{"topic": "x", "payload": 4, "ts": @}`, `{"topic": "y", "payload": 5, "ts": @1}`, "topic='x'; payload=4; topic,topic=y='y' +1 name!; payload,topic=y=5 +1 name!"},
+		{`{"WriterGroupName": "x", "DataSetWriterName": "w", "Timestamp": "@", "Payload": {"a": 4}}`, `{"WriterGroupName": "y", "DataSetWriterName": "w", "Timestamp": "@1", "Payload": {"a": 5}}`,
+			"w.a=4; w.a,WriterGroupName=y=5 +1 name!"},
+		{`{"NodeId": "i=1", "ExtensionFields": {"Oven": "x"}, "Value": 4, "Timestamp": "@"}`, `{"NodeId": "i=1", "ExtensionFields": {"Oven": "y"}, "Value": 5, "Timestamp": "@1"}`,
+			"i=1=4; i=1,ExtensionFields.Oven=y=5 +1 name!"},
 		// These change, and name nothing.
 		{`{"ts": @, "part_serial": "x", "deduplicationId": "1", "order": {"id": 1}, "a": 1}`, `{"ts": @1, "part_serial": "y", "deduplicationId": "2", "order": {"id": 2}, "a": 2}`,
 			"order.id=1; part_serial='x'; deduplicationId='1'; a=1; order.id=2 +1; part_serial='y' +1; deduplicationId='2' +1; a=2 +1"},

@@ -27,8 +27,8 @@ const (
 var opcWords = func() map[string]opcUse {
 	all := map[string]opcUse{}
 	for use, list := range map[opcUse]string{
-		opcHeader: "messageid messagetype datasetclassid sequencenumber metadataversion minorversion datasetwritername writergroupname datasetwritergroup extensionfields",
-		opcSource: "publisherid datasetwriterid endpointurl applicationuri",
+		opcHeader: "messageid messagetype datasetclassid sequencenumber metadataversion minorversion datasetwritername",
+		opcSource: "publisherid datasetwriterid endpointurl applicationuri writergroupname datasetwritergroup extensionfields",
 		opcDetail: "sourcepicoseconds serverpicoseconds uatype uatypeid uaencoding",
 		opcOther:  "messages nodeid body symbol sourcetimestamp servertimestamp statuscode status",
 	} {
@@ -90,6 +90,13 @@ func (o *object) readHeaders() {
 		if m := &o.members[i]; m.word.isOPC && opcWords[m.word.plain] <= opcSource {
 			if m.role = ignoredKey; opcWords[m.word.plain] == opcSource && m.isPlain() {
 				o.addLabel(m.key, m.value.String())
+			} else if m.word.plain == "extensionfields" {
+				m.value.ForEach(func(key, value gjson.Result) bool {
+					if value.Type == gjson.String {
+						o.addLabel(m.key+"."+key.Str, value.Str)
+					}
+					return true
+				})
 			}
 		}
 	}

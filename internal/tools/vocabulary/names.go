@@ -8,7 +8,7 @@ var (
 	// SensorsBesideValue do so only beside one of Values.
 	SensorsBesideValue = words("name signal channel parameter variable point")
 	// Places head names of things if they are over text. Over numbers they are measurements there.
-	Places = words("axis zone room area location host mac source gateway tank inverter turbine")
+	Places = words("axis zone room area location host mac source topic gateway tank inverter turbine")
 	// Values head a reading whose sensor something else names.
 	Values = words("value reading")
 )
