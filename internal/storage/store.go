@@ -73,6 +73,8 @@ type Options struct {
 	NeedsSave func(topology.RangeID)
 	// Segments has the files that ranges name.
 	Segments segment.Source
+	// Unfinalized, if set, reports whether the cluster is below version 7. Memory may then repeat readings that segments have lost.
+	Unfinalized func() bool
 	// ErasePeriod, unless it is 0, is how often deleted values are erased, in place of the usual. It is for tests.
 	ErasePeriod topology.Stamp
 	// Unmigrated makes new ranges as releases up to 0.3.0 did, with their history in Pebble. It is for tests.

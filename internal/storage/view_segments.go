@@ -187,6 +187,12 @@ func (c *segmentCursor) eachPiece(summary func(*scan.Summary), readings func([]i
 	}
 }
 
+// HasAllSealed implements series.History.
+func (c *segmentCursor) HasAllSealed() bool {
+	unfinalized := c.view.store.options.Unfinalized
+	return unfinalized == nil || !unfinalized()
+}
+
 // Pass implements series.History.
 func (c *segmentCursor) Pass(slot series.Slot, window scan.Window, pass scan.Pass) (isSealed, more bool, err error) {
 	if isSealed, err = c.start(slot, segment.Query{Window: window, Backward: pass.Backward, Settles: pass.Settles}); !isSealed || err != nil {

@@ -22,7 +22,7 @@ import (
 const followKind = transport.ReplicaKinds + 1
 
 func (n *Node) startReadReplicas(meter *rangeload.Meter) error {
-	copies := &copyStore{diskFull: n.config.reserve.Full, options: storage.Options{Segments: n.segments, FS: n.folder.fs, Dir: n.folder.path(copiesName), Logger: n.log, CPU: n.config.scheduler, Memory: n.config.memory, Volatile: true}}
+	copies := &copyStore{diskFull: n.config.reserve.Full, options: storage.Options{Segments: n.segments, Unfinalized: n.isUnfinalized, FS: n.folder.fs, Dir: n.folder.path(copiesName), Logger: n.log, CPU: n.config.scheduler, Memory: n.config.memory, Volatile: true}}
 	if err := copies.clear(); err != nil {
 		return err
 	}

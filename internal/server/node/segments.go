@@ -7,6 +7,7 @@ import (
 	"shoal/internal/control/segments"
 	"shoal/internal/storage/archive"
 	"shoal/internal/storage/segment"
+	"shoal/internal/values/version"
 )
 
 // cacheName holds what has been read of the bucket.
@@ -33,3 +34,5 @@ func (n *Node) roomForSegments() int64 {
 	}
 	return int64(usage.AvailBytes) - diskMargin(usage)
 }
+
+func (n *Node) isUnfinalized() bool { return n.meta.Catalog().ClusterVersion < version.V7 }

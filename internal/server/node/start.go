@@ -184,6 +184,7 @@ func (n *Node) startReplicas() (err error) {
 	var opened atomic.Pointer[replica.Host]
 	n.store, err = storage.Open(storage.Options{
 		CPU: n.config.scheduler, Memory: n.config.memory, FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log, Segments: n.segments, Unmigrated: n.config.Unmigrated,
+		Unfinalized: n.isUnfinalized,
 		Failed: func(err error) {
 			n.fail(err)
 			if host := opened.Load(); host != nil {
@@ -212,7 +213,7 @@ func (n *Node) startReplicas() (err error) {
 	config := replica.Config{
 		Node: n.ID(), Store: ranges, FS: n.folder.fs, Dir: n.folder.path(logName), Identify: n.config.Identify,
 		Anchors: anchors, Shared: n.openSharedMemory(), TrustFiles: n.config.TrustFiles, Bootstrap: n.identity.Founding,
-		Lives: n.lives, Machine: n.lives, Keepers: n.clock.Keepers, Finalized: n.meta.Catalog().ClusterVersion >= version.V7,
+		Lives: n.lives, Machine: n.lives, Keepers: n.clock.Keepers, Finalized: !n.isUnfinalized(),
 		Scheduler: loop, Network: replicaNetwork{lanes{n.transport, transport.ReplicaKinds}},
 		Clock: n.clock, Cores: cpu.Cores(), Seed: rand.Uint64(), Logger: n.log, Tuning: cmp.Or(n.config.Tuning, tuning),
 		HasHistory: n.hasHistory,

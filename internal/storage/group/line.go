@@ -45,7 +45,10 @@ func (l *Line) AppendDevice(dst []byte, name string) []byte {
 }
 
 // Device returns the key of one of the line's devices.
-func (l *Line) Device(name string) keys.Key { return keys.Key(l.AppendDevice(nil, name)) }
+func (l *Line) Device(name string) keys.Key {
+	const usualBytes = 96
+	return keys.Key(l.AppendDevice(make([]byte, 0, usualBytes), name))
+}
 
 // NameIn returns the own name in a device's key, if the device is in line l.
 func NameIn[Key keys.Key | []byte](l *Line, device Key) (name Key, ok bool) {

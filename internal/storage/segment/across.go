@@ -210,11 +210,10 @@ func (a *Across) readCells(files Files, ref Ref, l *totalsLevel, window scan.Win
 		return nil
 	}
 	// A line's coarse levels are small, and lie together.
-	const pieceBytes = 32 * FrameBytes
 	firstPage, lastPage := int(first/pageCells), int(last/pageCells)
 	at, source := extent{l.pages[firstPage], l.pages[lastPage+1] - l.pages[firstPage]}, Source(files)
-	if l.pages[len(l.pages)-1]-l.pages[0] < pieceBytes/4 {
-		source = Buffered{files, files.Cache, pieceBytes}
+	if l.pages[len(l.pages)-1]-l.pages[0] < tablePieceBytes/4 {
+		source = Buffered{files, files.Cache, tablePieceBytes}
 	}
 	encoded, frames, err := read(source, ref, at, a.frames)
 	a.frames = frames

@@ -11,7 +11,7 @@ import (
 )
 
 // totalsWidths are those of the levels of a run's totals. Each divides the next, and most buckets that charts ask for are multiples of one.
-var totalsWidths = [...]int64{5 * second, minute, hour}
+var totalsWidths = [...]int64{5 * second, minute, 5 * minute, 15 * minute, hour}
 
 const (
 	// A level is stored in pages of pageCells, and has at most mostCells.

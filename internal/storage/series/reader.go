@@ -29,6 +29,8 @@ type History interface {
 	Pieces(slot Slot, window scan.Window, buckets scan.Buckets, need scan.Need, summary func(*scan.Summary), readings func([]int64, []float64)) (sealed bool, _ error)
 	// Pass visits a sealed slot's readings in the window, and reports whether the visitor wants more. For any other slot it does nothing.
 	Pass(slot Slot, window scan.Window, pass scan.Pass) (sealed, more bool, _ error)
+	// HasAllSealed reports whether segments are sure to have the sealed readings that memory still repeats.
+	HasAllSealed() bool
 	// Await gives up the core until a channel is closed, or for so long.
 	Await(done <-chan struct{}, patience time.Duration)
 	// Slots returns how many slots it can seek. The column may have gained more since.

@@ -133,10 +133,31 @@ func (r *Reader) uncachedSealed(slot Slot, window scan.Window) (bool, error) {
 	return !kept.holds(older), nil
 }
 
+// inSegmentsThrough returns a time up to which segments have all of a slot's readings. That is later than where memory begins, unless
+// its first reading is one that a trim has left, since segments may have lost that.
+func (r *Reader) inSegmentsThrough(slot Slot) int64 {
+	archived := r.tile.archivedOf(slot)
+	if archived == never {
+		return never
+	}
+	blocks := r.tile.blocksOf(slot)
+	if blocks[0].First <= archived+1 || !r.history.HasAllSealed() {
+		return min(archived, blocks[0].First-1)
+	}
+	// The log is read by itself, also what is sealed of it.
+	return max(archived, min(r.sealed.of(slot), blocks[len(blocks)-1].Last))
+}
+
 // readSealed reads that part, and returns the rest of the window. Making blocks of those readings would take longer
 // than decoding them. Its functions go to the heap, so callers make them only for this call.
 func (r *Reader) readSealed(slot Slot, window scan.Window, buckets scan.Buckets, need scan.Need, summary func(*scan.Summary), readings func([]int64, []float64)) (scan.Window, error) {
-	older, _ := r.older(slot, r.visible(slot, window))
+	older := r.visible(slot, window)
+	// A chunk ends at the sealed time, so going on to there spares decoding one.
+	if through := r.inSegmentsThrough(slot); through <= older.To {
+		older.To = through
+	} else {
+		older, _ = r.older(slot, older)
+	}
 	sealed, err := r.history.Pieces(slot, older, buckets, need, summary, readings)
 	if sealed {
 		window.From = older.To + 1

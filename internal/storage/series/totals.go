@@ -1,7 +1,6 @@
 package series
 
 import (
-	"math"
 	"time"
 
 	"shoal/internal/contract/scan"
@@ -14,8 +13,6 @@ const (
 	minute = int64(time.Minute / time.Microsecond)
 	// A middle that is shorter than leastMiddle is read as quickly from the devices' own summaries.
 	leastMiddle = hour
-	// A slot whose archive ends over mostLag before the others' is slow or silent, and does not hold the middle back.
-	mostLag = hour / 2
 )
 
 // LineHistory reads many of a line's slots from its segments at once.
@@ -28,7 +25,7 @@ type LineHistory interface {
 	ReadEnlisted(window scan.Window, buckets scan.Buckets, need scan.Need, summary func(*scan.Summary), readings func([]int64, []float64)) error
 }
 
-// middleOf returns the whole minutes of a window that most wanted slots have only in their archives, if totals may serve them.
+// middleOf returns the whole minutes of a window up to where memory has all the readings, if totals may serve them.
 func (l *LineColumn) middleOf(window scan.Window, classes *LineClasses) (middle scan.Window, found bool) {
 	if classes.count != 1 || window.From > window.To || uint64(window.To-window.From) < uint64(leastMiddle) {
 		return middle, false
@@ -50,18 +47,7 @@ func (l *LineColumn) middleOf(window scan.Window, classes *LineClasses) (middle 
 	if newest < max(window.From, -farthest) || newest > farthest || 2*whole < groups {
 		return middle, false
 	}
-	last := window.To
-	for _, c := range l.Columns {
-		if c == nil {
-			continue
-		}
-		for _, own := range c.Snapshot().archived {
-			if own >= newest-mostLag {
-				last = min(last, own)
-			}
-		}
-	}
-	first, end := max(window.From, -farthest)+minute-1, min(max(last, -farthest), farthest)+1
+	first, end := max(window.From, -farthest)+minute-1, max(min(window.To, newest+minute-1), -farthest)+1
 	middle = scan.Window{From: first - floorMod(first, minute), To: end - floorMod(end, minute) - 1}
 	return middle, middle.To-middle.From >= leastMiddle-1
 }
@@ -100,13 +86,10 @@ func (r *Reader) addByTotals(f *frame, read *LineRead, classes *LineClasses) (do
 // enlist adds what memory has of a column in a window, and leaves the rest to the line's history.
 func (r *Reader) enlist(f *frame, history LineHistory, window scan.Window) error {
 	for _, m := range f.members {
-		rest := window
-		if older, found := r.older(m.From, r.visible(m.From, window)); found {
-			history.Enlist(m.From, older)
-			rest.From = older.To + 1
-		} else {
-			history.Enlist(m.From, scan.Window{From: math.MaxInt64, To: never})
-		}
+		older := r.visible(m.From, window)
+		older.To = min(older.To, r.inSegmentsThrough(m.From))
+		history.Enlist(m.From, older)
+		rest := scan.Window{From: max(window.From, older.To+1), To: window.To}
 		var err error
 		switch {
 		case rest.From > rest.To:
