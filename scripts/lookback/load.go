@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -79,6 +78,7 @@ func (b *bench) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	b.begin = h.begin
 	return b.noteAcknowledged(h.end)
 }
 
@@ -124,7 +124,7 @@ func (b *bench) acknowledgedPath() string { return filepath.Join(b.cluster.dir, 
 func (b *bench) noteAcknowledged(time int64) error {
 	b.acknowledged.Store(time)
 	path := b.acknowledgedPath()
-	if err := os.WriteFile(path+".new", fmt.Append(nil, time), 0o600); err != nil {
+	if err := os.WriteFile(path+".new", fmt.Append(nil, b.begin, time), 0o600); err != nil {
 		return err
 	}
 	return os.Rename(path+".new", path)
@@ -136,7 +136,8 @@ func (b *bench) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	last, err := strconv.ParseInt(string(text), 10, 64)
+	var last int64
+	_, err = fmt.Sscan(string(text), &b.begin, &last)
 	b.acknowledged.Store(last)
 	for done := false; !done && err == nil; {
 		done, err = b.write(ctx)

@@ -101,7 +101,7 @@ func (b *bench) ask(ctx context.Context, c *pgconn.PgConn, k *kind, line int) er
 	var gotCount, gotSum float64
 	var count, sum int64
 	want := func(line, device int) {
-		n, total := b.total(line, device, q.start, q.end)
+		n, total := b.total(line, device, max(q.start, b.begin), max(q.end, b.begin))
 		count, sum = count+n, sum+total
 	}
 	// What is not a number counts as 0, and so is wrong.
@@ -118,7 +118,7 @@ func (b *bench) ask(ctx context.Context, c *pgconn.PgConn, k *kind, line int) er
 			want(line, device)
 		}
 	}
-	if count == 0 || int64(gotCount) != count || math.Abs(gotSum*1000-float64(sum)) > 1e-9*float64(sum) {
+	if q.isTop && count == 0 && q.end > b.begin+period || int64(gotCount) != count || math.Abs(gotSum*1000-float64(sum)) > 1e-9*float64(sum) {
 		return fmt.Errorf("%w: got %v and %v, want %v and %v: %s", errWrong, gotCount, gotSum, count, float64(sum)/1000, q.sql)
 	}
 	return nil

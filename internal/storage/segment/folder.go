@@ -184,7 +184,7 @@ func (f *Folder) ReadFrames(ref Ref, frames []byte, offset int64) error {
 	if !found {
 		return fmt.Errorf("%w: %s", ErrAbsent, ref.ID)
 	}
-	err := f.open.readFrames(f.disk, f.path(c.File), ref, frames, offset)
+	err := f.open.readFrames(f.disk, openKey{copy: c.File}, func() string { return f.path(c.File) }, ref, frames, offset)
 	if errors.Is(err, ErrDamaged) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -223,7 +223,7 @@ func (d *Draft) Write(data []byte) (int, error) { return d.file.Write(data) }
 
 // ReadFrames implements Source.
 func (d *Draft) ReadFrames(ref Ref, frames []byte, offset int64) error {
-	return d.open.readFrames(d.folder.disk, d.path, ref, frames, offset)
+	return d.open.readFrames(d.folder.disk, openKey{name: d.path}, func() string { return d.path }, ref, frames, offset)
 }
 
 // Discard deletes the draft.

@@ -11,7 +11,7 @@ type givenFile struct {
 // ReadFrames implements Source.
 func (g givenFile) ReadFrames(ref Ref, frames []byte, offset int64) error {
 	f := g.folder
-	return f.open.readFrames(f.disk, f.disk.PathJoin(f.dir, g.name), ref, frames, offset)
+	return f.open.readFrames(f.disk, openKey{name: g.name}, func() string { return f.disk.PathJoin(f.dir, g.name) }, ref, frames, offset)
 }
 
 // takeIn makes a copy of a givenFile, unless the folder has a sound one. The file itself stays the operator's.

@@ -24,16 +24,22 @@ type openFiles struct {
 
 type openFile struct {
 	vfs.File
-	path     string
+	key      openKey
 	closings int
+}
+
+// openKey stands for a copy, or for the name of any other file. It takes less time to make than a path.
+type openKey struct {
+	copy File
+	name string
 }
 
 const mostOpenFiles = 32
 
-func (o *openFiles) readFrames(disk vfs.FS, path string, ref Ref, frames []byte, offset int64) (err error) {
-	file := o.take(path)
+func (o *openFiles) readFrames(disk vfs.FS, key openKey, path func() string, ref Ref, frames []byte, offset int64) (err error) {
+	file := o.take(key)
 	if file.File == nil {
-		file.File, err = durable.Open(disk, path, ErrDamaged)
+		file.File, err = durable.Open(disk, path(), ErrDamaged)
 	}
 	if err == nil {
 		var n int
@@ -45,22 +51,22 @@ func (o *openFiles) readFrames(disk vfs.FS, path string, ref Ref, frames []byte,
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return fmt.Errorf("%w: %s is missing or cut short", ErrDamaged, path)
+		return fmt.Errorf("%w: %s is missing or cut short", ErrDamaged, path())
 	}
 	return err
 }
 
 // take returns one whose File is nil if none is open.
-func (o *openFiles) take(path string) openFile {
+func (o *openFiles) take(key openKey) openFile {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for i, file := range slices.Backward(o.idle) {
-		if file.path == path {
+		if file.key == key {
 			o.idle = slices.Delete(o.idle, i, i+1)
 			return file
 		}
 	}
-	return openFile{path: path, closings: o.closings}
+	return openFile{key: key, closings: o.closings}
 }
 
 // giveBack returns a file to close, or nil.

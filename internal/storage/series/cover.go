@@ -259,10 +259,14 @@ func (r *Reader) coverParts(f *frame, key *pageKey, window scan.Window) {
 }
 
 // hasParts guesses whether shorter pages can stand in for one that is missing.
-func (c *coverer) hasParts(key *pageKey) bool {
+func (r *Reader) hasParts(key *pageKey) bool {
+	c := &r.coverer
 	switch {
 	case c.pages == nil || key.width == stepPage || key.width == logPage:
 		return false
+	case key.width > 0 && key.window.To < r.tile.blocks[0].First && r.sealed.of(0) != never:
+		// Shorter pages would cut the cells of segments, which most buckets do not.
+		return c.pages.find(stepKey(key.window.From, c.shift+stretchShift)) != nil && c.pages.find(stepKey(key.window.To, c.shift+stretchShift)) != nil
 	case key.width != slotPage:
 		return true
 	}
@@ -335,7 +339,7 @@ func (r *Reader) findPage(f *frame, position int) {
 	}
 	found := &c.pieces[position]
 	if p == nil {
-		found.plain = !c.hasParts(&key)
+		found.plain = !r.hasParts(&key)
 		return
 	}
 	found.page = p
