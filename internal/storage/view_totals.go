@@ -55,8 +55,9 @@ func (l *wholeLine) Enlist(slot series.Slot, window scan.Window) {
 }
 
 // ReadEnlisted implements series.LineHistory. It takes the list of segments after the columns, as every reader must.
-func (l *wholeLine) ReadEnlisted(window scan.Window, buckets scan.Buckets, need scan.Need, summary func(*scan.Summary), readings func([]int64, []float64)) error {
+func (l *wholeLine) ReadEnlisted(window scan.Window, buckets scan.Buckets, need scan.Need, isHot bool, summary func(*scan.Summary), readings func([]int64, []float64)) error {
 	v, t, q := l.view, &l.view.totals, summaryQuery(window, buckets, need)
+	t.across.Keeps = isHot
 	byDevice := func(a, b segment.Member) int { return cmp.Compare(a.Device, b.Device) }
 	if !slices.IsSortedFunc(t.members, byDevice) {
 		slices.SortFunc(t.members, byDevice)

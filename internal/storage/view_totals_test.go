@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -24,6 +25,7 @@ var denseDevices = func() (all []keys.Key) {
 
 // TestRandomHistoriesWithTotals demands that charts of hours never depend on what is sealed, split, corrected or expired.
 func TestRandomHistoriesWithTotals(t *testing.T) {
+	tier.Long(t)
 	for name, step := range map[string]func(*world){
 		"plain":     (*world).step,
 		"corrected": (*world).correctSome,
@@ -48,7 +50,7 @@ func TestRandomHistoriesWithTotals(t *testing.T) {
 					defer w.close()
 					w.addDenseLine()
 					for round := range 120 {
-						w.appendDensely(epoch + int64(round+1)*150*second)
+						w.appendDensely(epoch + int64(round+1)*240*second)
 						step(w)
 						w.sealingStep()
 						r := pick(w.random, pick(w.random, w.nodes).ranges)
@@ -106,11 +108,15 @@ func (w *world) appendDensely(now int64) {
 // verifyCharts compares some of a view with the model, and closes it. It returns how many took totals.
 func (w *world) verifyCharts(view *View) (byTotals int64) {
 	defer view.Close()
+	// A line that has cooled takes totals for shorter windows.
+	for range w.random.IntN(2) * 40 {
+		view.store.sweep()
+	}
 	err := view.Batches(func(b scan.Batch) error {
 		sensor := slices.Index(b.Sensors(readingsTable), "dense")
 		for i := 0; i < 3 && sensor >= 0; i++ {
 			window := w.someWindow(sensorID{readingsTable, pick(w.random, denseDevices), "dense"})
-			window = scan.Window{From: max(window.From, epoch), To: min(window.To, epoch+20_000*second)}
+			window = scan.Window{From: max(window.From, epoch), To: min(window.To, epoch+30_000*second)}
 			need := pick(w.random, []scan.Need{scan.NeedCount, scan.NeedSum | scan.NeedExtremes, scan.NeedSpread | scan.NeedSum | scan.NeedExtremes})
 			var buckets scan.Buckets
 			if buckets.Width = pick(w.random, []int64{0, 15, 60, 300, 1800, 3600}) * second; buckets.Width > 0 {
@@ -176,9 +182,14 @@ func (w *world) verifyChart(b scan.Batch, sensor int, at *pin, read scan.ClassRe
 		read.Classes = line.Reclassify(read.Classes, batches-1, classesOf(allDevices(own), 1))
 	}
 	names, _ := line.Sensors(readingsTable)
-	done, err := line.Summarize(readingsTable, slices.Index(names, "dense"), read, got)
-	if done && err == nil {
-		compare(devices)
+	// Some lines are read until they are hot.
+	for left := w.random.IntN(8) / 7 * 40; left >= 0; left-- {
+		if done, err := line.Summarize(readingsTable, slices.Index(names, "dense"), read, got); !done || err != nil {
+			return err
+		}
+		if left%20 == 0 {
+			compare(devices)
+		}
 	}
-	return err
+	return nil
 }

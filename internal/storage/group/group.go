@@ -4,6 +4,7 @@
 package group
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -192,7 +193,7 @@ func (g *Group) Part(names []string, x Expiry, w *series.Writer) *Group {
 }
 
 // NameOf returns the name of the device in a slot.
-func (l *Layout) NameOf(slot series.Slot) string { return l.Names[slices.Index(l.Slots, slot)] }
+func (l *Layout) NameOf(slot series.Slot) string { return l.Names[bytes.IndexByte(l.Slots, slot)] }
 
 // Below returns how many of the devices have keys below a bound.
 func (l *Layout) Below(in *Line, bound keys.Key) int {

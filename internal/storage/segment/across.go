@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/values/keys"
@@ -17,8 +18,11 @@ type Member struct {
 }
 
 // Across reads one sensor name of many devices together, from the totals of their runs. Totals serve for the times at which all of
-// a run's readings are wanted, and no other part may have one of them too. It holds only scratch memory, and belongs to one goroutine.
+// a run's readings are wanted, and no other part may have one of them too. It belongs to one goroutine.
 type Across struct {
+	// Keeps has it leave the cells that it decodes in the cache, for a line that is read often.
+	Keeps bool
+
 	runs []acrossRun
 	// shares has each member's, linked from firsts in the order of their times.
 	shares []share
@@ -209,24 +213,50 @@ func (a *Across) readCells(files Files, ref Ref, l *totalsLevel, window scan.Win
 	if first > last {
 		return nil
 	}
-	// A line's coarse levels are small, and lie together.
-	firstPage, lastPage := int(first/pageCells), int(last/pageCells)
-	at, source := extent{l.pages[firstPage], l.pages[lastPage+1] - l.pages[firstPage]}, Source(files)
-	if l.pages[len(l.pages)-1]-l.pages[0] < tablePieceBytes/4 {
-		source = Buffered{files, files.Cache, tablePieceBytes}
-	}
-	encoded, frames, err := read(source, ref, at, a.frames)
-	a.frames = frames
-	for page := firstPage; page <= lastPage && err == nil; page++ {
-		g := grid{l.width, l.first + int64(page*pageCells), min(pageCells, l.count-page*pageCells)}
-		cells, malformed := a.coder.readCells(encoded[l.pages[page]-at.offset:l.pages[page+1]-at.offset], g, need)
-		if malformed != nil {
-			return errMalformed(ref)
+	for page := int(first / pageCells); page <= int(last/pageCells); page++ {
+		cells, err := a.readPage(files, ref, l, page, need)
+		if err != nil {
+			return err
 		}
 		cells = cells[sort.Search(len(cells), func(i int) bool { return cells[i].FirstTime >= window.From }):]
-		err = visit(cells[:sort.Search(len(cells), func(i int) bool { return cells[i].LastTime > window.To })])
+		if err := visit(cells[:sort.Search(len(cells), func(i int) bool { return cells[i].LastTime > window.To })]); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
+}
+
+// cellPage is those of a page's cells that have readings. It is immutable.
+type cellPage []scan.Summary
+
+func (p cellPage) bytes() int64 { return int64(len(p)) * int64(unsafe.Sizeof(p[0])) }
+
+// readPage returns cells that are valid until the next call.
+func (a *Across) readPage(files Files, ref Ref, l *totalsLevel, page int, need scan.Need) (cellPage, error) {
+	at := extent{l.pages[page], l.pages[page+1] - l.pages[page]}
+	decode := func(need scan.Need) (cellPage, error) {
+		// A line's coarse levels are small, and lie together.
+		source := Source(files)
+		if l.pages[len(l.pages)-1]-l.pages[0] < tablePieceBytes/4 {
+			source = Buffered{files, files.Cache, tablePieceBytes}
+		}
+		encoded, frames, err := read(source, ref, at, a.frames)
+		if a.frames = frames; err != nil {
+			return nil, err
+		}
+		cells, err := a.coder.readCells(encoded, grid{l.width, l.first + int64(page*pageCells), min(pageCells, l.count-page*pageCells)}, need)
+		if err != nil {
+			return nil, errMalformed(ref)
+		}
+		return cells, nil
+	}
+	if !a.Keeps {
+		return decode(need)
+	}
+	return cached(files.Cache, cacheKey{id: ref.ID, offset: at.offset, size: cellPageSize}, func() (cellPage, error) {
+		cells, err := decode(cellFields)
+		return slices.Clone(cells), err
+	})
 }
 
 // listRest lists the times of a member's shares for which no totals have stood. No other share has readings at the times for which some have.

@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 )
 
@@ -64,7 +65,7 @@ func (c *chart) addReading(t *testing.T, time int64, value float64) {
 
 // read returns how many readings came from totals, and from other summaries.
 func (c *chart) read(t *testing.T, files Files, parts []Part, members []Member) (byTotals, bySummaries int64) {
-	rest, err := new(Across).Read(files, "s", parts, members, c.Query, func(cells []scan.Summary) error {
+	rest, err := (&Across{Keeps: len(members)%2 == 0}).Read(files, "s", parts, members, c.Query, func(cells []scan.Summary) error {
 		for i := range cells {
 			c.add(t, &cells[i])
 			byTotals += cells[i].Count
@@ -108,6 +109,7 @@ func (c *chart) mustEqual(t *testing.T, want *chart) {
 }
 
 func TestTotalsAndCellsGiveWhatTheReadingsDo(t *testing.T) {
+	tier.Long(t)
 	var byTotals, bySummaries, all int64
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -19,14 +19,14 @@ type Cache struct {
 	byUse list.List
 }
 
-// cacheKey has the offset of a table, or indexOffset. Only that of a piece or a roster has a size, and only that of merged chunks a calendar.
+// cacheKey has the offset of a table, or indexOffset. Only that of a piece, a roster or some totals has a size, and only that of merged chunks a calendar.
 type cacheKey struct {
 	id           ID
 	offset, size int64
 	merged       calendar
 }
 
-const indexOffset, rosterSize = -1, -1
+const indexOffset, rosterSize, cellPageSize = -1, -1, -2
 
 type cacheEntry struct {
 	key   cacheKey

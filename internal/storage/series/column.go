@@ -53,7 +53,7 @@ type Column struct {
 	// cached belongs to a BlockCache. It is nil unless that keeps some of the column's blocks.
 	cached atomic.Pointer[runSet]
 	// sealedMisses is for Reader.hasPaidFor.
-	sealedMisses atomic.Uint32
+	sealedMisses recentCount
 	// index belongs to the readers. It is nil until they have built a page of it.
 	index atomic.Pointer[index]
 	// phase staggers block ends and folds between columns.

@@ -36,18 +36,9 @@ func (r *Reader) runFrom(slot Slot, from int64) (_ scan.Window, possible bool) {
 // hasPaidFor counts a read of a slot's segments. It reports whether those of its column have lately cost as much as making every slot's run would.
 // A read takes summaries and a few readings, whatever its window, and a run has all the readings.
 func (r *Reader) hasPaidFor(slot Slot, run scan.Window) bool {
-	const bytesPerRead, countBits = 256, 24
-	period, misses := r.caches.Indexes.Tick()/demandTicks<<countBits, &r.column.sealedMisses
-	seen := misses.Load()
-	if seen>>countBits != period>>countBits {
-		seen = period
-	}
-	paid := int(seen-period) >= min(len(r.tile.archived)*(1+r.runSize(slot, run)/bytesPerRead), 1<<countBits-1)
-	if !paid {
-		// Readers that count at once only put the cache off a little.
-		misses.Store(seen + 1)
-	}
-	return paid
+	const bytesPerRead = 256
+	price := min(len(r.tile.archived)*(1+r.runSize(slot, run)/bytesPerRead), mostRecentCount)
+	return r.column.sealedMisses.add(&r.caches.Indexes, 2*price) >= price
 }
 
 // worthCaching counts a miss of the cache, and reports whether it should be filled.

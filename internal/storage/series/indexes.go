@@ -76,6 +76,21 @@ func (x *Indexes) noteMiss(hash uint64, ticks, price uint32, able bool) (first, 
 	return first, due
 }
 
+// recentCount counts events, and is halved every demandTicks. Any goroutine may use it, and those that do so at once may lose a few.
+type recentCount struct{ periodAndCount atomic.Uint64 }
+
+const mostRecentCount = 1 << 28
+
+// add counts an event unless there are so many already, and returns how many there were.
+func (c *recentCount) add(all *Indexes, most int) int {
+	period, old := uint64(all.Tick()/demandTicks), c.periodAndCount.Load()
+	count := int(uint32(old) >> (period - old>>32))
+	if next := period<<32 | uint64(max(count, min(count+1, most))); next != old {
+		c.periodAndCount.Store(next)
+	}
+	return count
+}
+
 func mix(hash, word uint64) uint64 {
 	const golden = 0x9e3779b97f4a7c15
 	hash = (hash ^ word) * golden

@@ -20,6 +20,8 @@ type LineColumn struct {
 	wanted atomic.Int64
 	// needs is all that such reads have needed.
 	needs atomic.Uint32
+	// longReads counts those that totals might serve.
+	longReads recentCount
 }
 
 // LineClasses sorts the slots of a line's groups into classes. It is immutable.

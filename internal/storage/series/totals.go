@@ -1,6 +1,7 @@
 package series
 
 import (
+	"slices"
 	"time"
 
 	"shoal/internal/contract/scan"
@@ -12,7 +13,10 @@ import (
 const (
 	minute = int64(time.Minute / time.Microsecond)
 	// A middle that is shorter than leastMiddle is read as quickly from the devices' own summaries.
-	leastMiddle = hour
+	leastMiddle = 10 * minute
+	// A line is hot from its hotReads-th such read in demandTicks. The index is then worth filling for a middle of under leastHotMiddle,
+	// and otherwise for the last hotRecent of the archive, where segments are small and many.
+	hotReads, leastHotMiddle, hotRecent = 32, 4 * hour, 30 * minute
 )
 
 // LineHistory reads many of a line's slots from its segments at once.
@@ -22,12 +26,26 @@ type LineHistory interface {
 	// Enlist asks for the readings that a slot of the open column has in a window, which may be empty.
 	Enlist(slot Slot, window scan.Window)
 	// ReadEnlisted visits those in no order, with summaries in place of some that lie in one bucket. The window covers theirs.
-	ReadEnlisted(window scan.Window, buckets scan.Buckets, need scan.Need, summary func(*scan.Summary), readings func([]int64, []float64)) error
+	// isHot says that about the same will soon be read again.
+	ReadEnlisted(window scan.Window, buckets scan.Buckets, need scan.Need, isHot bool, summary func(*scan.Summary), readings func([]int64, []float64)) error
+}
+
+// mayHaveMiddle looks only at the first column, since most windows are of the last minutes.
+func (l *LineColumn) mayHaveMiddle(window scan.Window) bool {
+	if window.From > window.To || uint64(window.To-window.From) <= uint64(leastMiddle) {
+		return false
+	}
+	first := l.Columns[slices.IndexFunc(l.Columns, func(c *Column) bool { return c != nil })]
+	return slices.ContainsFunc(first.Snapshot().archived, func(last int64) bool { return last > window.From })
 }
 
 // middleOf returns the whole minutes of a window up to where memory has all the readings, if totals may serve them.
-func (l *LineColumn) middleOf(window scan.Window, classes *LineClasses) (middle scan.Window, found bool) {
-	if classes.count != 1 || window.From > window.To || uint64(window.To-window.From) < uint64(leastMiddle) {
+func (l *LineColumn) middleOf(window scan.Window, classes *LineClasses, isHot bool) (middle scan.Window, found bool) {
+	least, recent := leastMiddle, int64(0)
+	if isHot {
+		least, recent = leastHotMiddle, hotRecent
+	}
+	if uint64(window.To-window.From) < uint64(least) {
 		return middle, false
 	}
 	newest, groups, whole := int64(never), 0, 0
@@ -47,17 +65,19 @@ func (l *LineColumn) middleOf(window scan.Window, classes *LineClasses) (middle 
 	if newest < max(window.From, -farthest) || newest > farthest || 2*whole < groups {
 		return middle, false
 	}
-	first, end := max(window.From, -farthest)+minute-1, max(min(window.To, newest+minute-1), -farthest)+1
+	first, end := max(window.From, -farthest)+minute-1, max(min(window.To, newest-recent+minute-1), -farthest)+1
 	middle = scan.Window{From: first - floorMod(first, minute), To: end - floorMod(end, minute) - 1}
-	return middle, middle.To-middle.From >= leastMiddle-1
+	return middle, middle.To-middle.From >= least-1
 }
 
 // addByTotals adds a read's readings, unless totals would not serve it.
 func (r *Reader) addByTotals(f *frame, read *LineRead, classes *LineClasses) (done bool, _ error) {
-	if read.Present != nil || f.need&needEnds != 0 {
+	l := read.Column
+	if classes.count != 1 || read.Present != nil || f.need&needEnds != 0 || !l.mayHaveMiddle(read.Window) {
 		return false, nil
 	}
-	middle, found := read.Column.middleOf(read.Window, classes)
+	isHot := l.longReads.add(&read.Caches.Indexes, 2*hotReads) >= hotReads
+	middle, found := l.middleOf(read.Window, classes, isHot)
 	if !found {
 		return false, nil
 	}
@@ -79,7 +99,7 @@ func (r *Reader) addByTotals(f *frame, read *LineRead, classes *LineClasses) (do
 	if err != nil {
 		return true, err
 	}
-	return true, read.ReadEnlisted(middle, f.buckets, f.need, func(part *scan.Summary) { f.addPart(0, part) },
+	return true, read.ReadEnlisted(middle, f.buckets, f.need, isHot, func(part *scan.Summary) { f.addPart(0, part) },
 		func(times []int64, values []float64) { f.addRun(0, times, values) })
 }
 
