@@ -51,6 +51,7 @@ func TestRandomHistoriesWithTotals(t *testing.T) {
 					w.addDenseLine()
 					for round := range 120 {
 						w.appendDensely(epoch + int64(round+1)*240*second)
+						w.appendFromFarBehind()
 						step(w)
 						w.sealingStep()
 						r := pick(w.random, pick(w.random, w.nodes).ranges)
@@ -84,12 +85,12 @@ func (w *world) addDenseLine() {
 	w.devices = append(w.devices, denseDevices...)
 }
 
-// appendDensely brings most devices up to a time. One falls silent, and one stays behind and catches up.
+// appendDensely brings most devices up to a time. One falls silent, one stays behind and catches up, and one never does.
 func (w *world) appendDensely(now int64) {
 	for _, r := range w.nodes[0].ranges {
 		var readings []backend.Reading
 		for i, device := range denseDevices {
-			if !r.span.Contains(device) || i == 3 && now > epoch+5000*second || i == 12 && w.random.IntN(8) > 0 {
+			if !r.span.Contains(device) || (i == 3 || i == 7) && now > epoch+5000*second || i == 12 && w.random.IntN(8) > 0 {
 				continue
 			}
 			time := max(epoch, w.cutoff)
@@ -102,6 +103,15 @@ func (w *world) appendDensely(now int64) {
 			}
 		}
 		w.append(r.span, readings)
+	}
+}
+
+// appendFromFarBehind leaves a reading in its column's log that is older than what the other devices have in memory.
+func (w *world) appendFromFarBehind() {
+	id := sensorID{readingsTable, denseDevices[7], "dense"}
+	if all := w.model.readings[id]; len(all) > 0 {
+		next := backend.Reading{Table: id.table, Device: id.device, Sensor: id.sensor, Time: max(all[len(all)-1].time, w.cutoff) + 30*second, Value: 1}
+		w.append(keys.Point(id.device), []backend.Reading{next})
 	}
 }
 
