@@ -1,6 +1,8 @@
 // Package torture checks Shoal's promises from outside. It starts a local
 // cluster of real processes, loads it through real clients while it breaks it,
-// records what the clients sent and got, and checks that record.
+// records what the clients sent and got, and checks that record. This package has
+// the scenarios, and mix has the free mixes of loads and faults. Both stand on
+// runner, faults and record, and none imports anything of the store.
 //
 // A scenario runs in laps. In each, clients work while a script causes faults;
 // then everything is healed, the cluster must serve again by itself, and the

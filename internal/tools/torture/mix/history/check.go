@@ -182,7 +182,7 @@ func (h *History) checkRefusal(o *Outage, r *Read, mayAnswer bool) (judged bool)
 	switch {
 	case r.Err == "" && r.Replied < o.To && !mayAnswer:
 		h.Violate("answered", "%v: device %d had no majority", r, o.Device)
-	case r.Err != "" && r.Replied < o.To && r.Err != "58000" && r.Err != "53000" && (!late || r.Err != "timeout"): // Before hang, which -starved only counts.
+	case r.Err != "" && r.Replied < o.To && r.Err != "58000" && r.Err != "53000" && (!late || r.Err != "timeout"): // Before hang, which --starved only counts.
 		h.Violate("unclear", "%v: failed with %q, not with 58000", r, r.Err)
 	case late:
 		h.Violate("hang", "%v: not refused within %v", r, RefuseWithin)

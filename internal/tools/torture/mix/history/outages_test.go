@@ -10,7 +10,7 @@ import (
 	"shoal/internal/tools/torture/mix/mixtest"
 )
 
-// No other kind may be added here: -starved must hide no wrong answer, loss or crash.
+// No other kind may be added here: --starved must hide no wrong answer, loss or crash.
 func TestStarvedExcusesOnlyTime(t *testing.T) {
 	if want := strings.Fields("slow slow-backlog slow-script hang unavailable bystander bystander-join"); !slices.Equal(history.Untimely, want) {
 		t.Errorf("-starved excuses %v", history.Untimely)

@@ -17,7 +17,7 @@ import (
 	"shoal/internal/tools/torture/runner"
 )
 
-// release has one node change between the cluster's program and that of -upgrade-to.
+// release has one node change between the cluster's program and that of --upgrade-to.
 // After two thirds of the run it completes the upgrade instead, and from then on only restarts the node.
 func (m *nemesis) release(ctx context.Context, f *history.Fault, n *traffic.Node) error {
 	to := m.UpgradeTo
