@@ -175,6 +175,17 @@ func TestPageSaysWhatIsWrongOrUnknown(t *testing.T) {
 		holds(`$("#problem").innerText.includes("cannot confirm") && !$("#problem").innerText.includes("does not answer")`))
 }
 
+func TestPageGivesTheCommandThatEndsAWait(t *testing.T) {
+	tier.Long(t)
+	cluster := nodetest.Start(t, 3)
+	step := loggedIn(t, cluster)
+	cluster.Crash(1, 2)
+	cluster.Restart(1)
+	step("a wait", shows("problem", "bring back node 3"), shows("problem", "shoal vouch 2"), shows("weak", "waits for node 3"))
+	cluster.Vouch(1)
+	step("its end", holds(`!$("#problem").innerText.includes("shoal vouch")`))
+}
+
 func TestNodeThatStartsAloneDoesNotCallOthersUp(t *testing.T) {
 	cluster := nodetest.Start(t, 3)
 	cluster.Crash(0, 1, 2)
