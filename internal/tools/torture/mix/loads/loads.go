@@ -25,7 +25,7 @@ var Workloads = map[string]func(*traffic.Run) *traffic.Work{
 	"backlog": newBacklog, "scripts": newScripts, "clock": newClock, "serials": newSerials,
 	"late": newLate, "frozen": newFrozen, "sealed": newSealed, "reorder": newReorder, "locks": newLocks, "plants": newPlants, "increments": newIncrements,
 	"undo": newUndo, "rollups": newRollups, "renames": newRenames, "copies": newCopies, "instants": newInstants, "ingest": newIngest, "cancels": newCancels,
-	"cursors": newCursors, "local": newLocal, "unblocked": newUnblocked,
+	"cursors": newCursors, "local": newLocal, "grants": newGrants, "unblocked": newUnblocked,
 	"additions": newAdditions, "unheld": newUnheld, "relayed": newRelayed, "erase": newErase, "mqtt": newMQTT, "cold": newCold,
 }
 

@@ -50,6 +50,14 @@ func TestALoadFailsOnAWrongReplyAndOnlyThen(t *testing.T) {
 			s.OnPost(http.StatusNoContent, int(fleet.Number(reply)))
 			s.Steps(w, 1, 1)
 		}, []reply{{"a dropped token is refused", "401", ""}, {"a dropped token works", "204", "access"}}},
+		{"grants", func(s *mixtest.StandIn, w *traffic.Work, reply string) {
+			s.On("SELECT id", "", "!42501", "", reply, "!53000")
+			s.Steps(w, 0, 1)
+		}, []reply{{"a revoked grant is gone", "!42501", ""}, {"a revoked grant holds", "", "grants"}}},
+		{"grants", func(s *mixtest.StandIn, w *traffic.Work, reply string) {
+			s.OnPost(http.StatusNoContent, int(fleet.Number(reply)), http.StatusNoContent)
+			s.Steps(w, 1, 2)
+		}, []reply{{"a former bucket is refused", "503", ""}, {"a former bucket is taken", "204", "buckets"}}},
 		{"late", func(s *mixtest.StandIn, w *traffic.Work, reply string) {
 			s.On("SELECT sensor", reply, "")
 			s.Audited(w)
