@@ -67,7 +67,7 @@ type NodeStatus struct {
 	Keeper bool
 	// Silent says that the node has stopped answering, which the state of a draining one does not.
 	Silent bool
-	// MachineSilent says that the node is dead, and that its machine has for as long not even refused a connection.
+	// MachineSilent says that the node is dead, and that its machine has for as long not even refused a connection. It is false for one of release 0.5.0.
 	MachineSilent bool
 	NodeLoad
 }

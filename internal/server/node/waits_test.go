@@ -18,6 +18,7 @@ import (
 	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 const countOrders = "SELECT count(*) FROM orders"
@@ -207,4 +208,23 @@ func TestADemotedNodeIsNotReadyUntilItsReplacementVotes(t *testing.T) {
 		t.Errorf("the next machine may go, though a range has %d voters (%v)", fewest, err)
 	}
 	c.SetFaults(spare, fault.Plan{})
+}
+
+// That release would be ready on its return before it votes again.
+func TestANodeOfTheLastReleaseIsNotDemoted(t *testing.T) {
+	tier.Long(t)
+	const deadAfter = 2 * time.Second
+	c := startWithAnOrder(t, 3, nodetest.Unfinalized, func(config *node.Config) { config.DeadAfter = deadAfter })
+	c.Crash(2)
+	old, _ := c.Node(0).Meta().View().Node(3)
+	old.Program.Newest = version.Own().Oldest
+	c.Eventually(func(ctx context.Context) error { return c.Node(0).Meta().Register(ctx, old) })
+	defer c.Silence(2)()
+	c.Await(0, "dead", "SELECT state FROM shoal.nodes WHERE node_id = 3")
+	time.Sleep(3 * deadAfter)
+	const kept = "SELECT bool_and(voters = '{1,2,3}') AND (SELECT bool_and(keeper) FROM shoal.nodes) FROM shoal.ranges"
+	var whole bool
+	if err := c.Connect(0).QueryRow(t.Context(), kept).Scan(&whole); err != nil || !whole {
+		t.Errorf("it has been dropped (%v)", err)
+	}
 }
