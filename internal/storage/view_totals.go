@@ -42,9 +42,7 @@ func (l *wholeLine) HasTotals(window scan.Window, buckets scan.Buckets, need sca
 		}
 		t.parts, rest.Start = state.Parts(l.table, own, window, t.parts), end
 	}
-	q := summaryQuery(window, buckets, need)
-	q.Device = span.Start
-	has, err := v.store.segments(v.task).HasTotals(l.sensor, t.parts, q)
+	has, err := v.store.segments(v.task).HasTotals(l.sensor, t.parts, span, summaryQuery(window, buckets, need))
 	return has, v.historyError(err)
 }
 
@@ -70,23 +68,32 @@ func (l *wholeLine) ReadEnlisted(window scan.Window, buckets scan.Buckets, need 
 		if err := v.checkUnexpired(l.table); err != nil {
 			return err
 		}
-		t.parts = state.Parts(l.table, keys.Span{Start: own[0].Device, End: own[len(own)-1].Device.Next()}, window, t.parts[:0])
-		var ended error
-		rest, err := t.across.Read(v.store.segments(v.task), l.sensor, t.parts, own, q, func(cells []scan.Summary) error {
-			for i := range cells {
-				summary(&cells[i])
+		span := keys.Span{Start: own[0].Device, End: own[len(own)-1].Device.Next()}
+		t.parts = state.Parts(l.table, span, window, t.parts[:0])
+		for _, q.Window = range segment.Stretches(window, t.parts, len(own)) {
+			t.parts = state.Parts(l.table, span, q.Window, t.parts[:0])
+			if err := l.readAcross(own, q, summary, readings); err != nil {
+				return err
 			}
-			ended = v.task.Yield()
-			return ended
-		})
-		if err != nil {
-			return cmp.Or(ended, v.historyError(err))
-		}
-		if err := v.segments.readMembers(l.sensor, t.parts, rest, q, summary, readings); err != nil {
-			return err
 		}
 	}
 	return nil
+}
+
+func (l *wholeLine) readAcross(members []segment.Member, q segment.Query, summary func(*scan.Summary), readings func([]int64, []float64)) error {
+	v, t := l.view, &l.view.totals
+	var ended error
+	rest, err := t.across.Read(v.store.segments(v.task), l.sensor, t.parts, members, q, func(cells []scan.Summary) error {
+		for i := range cells {
+			summary(&cells[i])
+		}
+		ended = v.task.Yield()
+		return ended
+	})
+	if err != nil {
+		return cmp.Or(ended, v.historyError(err))
+	}
+	return v.segments.readMembers(l.sensor, t.parts, rest, q, summary, readings)
 }
 
 // readMembers reads some devices of a line, which leaves the cursor at no column.

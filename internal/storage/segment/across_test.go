@@ -151,9 +151,11 @@ func TestTotalsAndCellsGiveWhatTheReadingsDo(t *testing.T) {
 					all++
 				}
 			}
-			totals, summaries := got.read(t, files, parts, members)
+			for _, got.Window = range Stretches(got.Window, parts, 1<<(18+random.IntN(4))) {
+				totals, summaries := got.read(t, files, parts, members)
+				byTotals, bySummaries = byTotals+totals, bySummaries+summaries
+			}
 			got.mustEqual(t, &want)
-			byTotals, bySummaries = byTotals+totals, bySummaries+summaries
 		}
 	}
 	if byTotals < all/5 || bySummaries < all/20 {

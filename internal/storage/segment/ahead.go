@@ -16,9 +16,11 @@ type lookahead struct {
 	current []item
 	// The last summaries that Settles has turned down all reach from low to high, so its limit likely lies there.
 	low, high float64
-	// held is in the order of compareSpans.
-	held []frameSpan
+	held      heldSpans
 }
+
+// heldSpans is in the order of compareSpans.
+type heldSpans []frameSpan
 
 // frameSpan is some whole frames of a file. Their data is nil until it has been read.
 type frameSpan struct {
@@ -43,15 +45,15 @@ func joinedGap(bin Bin) int64 {
 }
 
 // find returns nil unless all of a span is held.
-func (l *lookahead) find(s frameSpan) []byte {
-	i, found := slices.BinarySearchFunc(l.held, s, compareSpans)
+func (held heldSpans) find(s frameSpan) []byte {
+	i, found := slices.BinarySearchFunc(held, s, compareSpans)
 	if !found {
 		i--
 	}
-	if i < 0 || l.held[i].ID != s.ID || l.held[i].to < s.to || l.held[i].data == nil {
+	if i < 0 || held[i].ID != s.ID || held[i].to < s.to || held[i].data == nil {
 		return nil
 	}
-	return l.held[i].data[s.from-l.held[i].from : s.to-l.held[i].from]
+	return held[i].data[s.from-held[i].from : s.to-held[i].from]
 }
 
 // ReadFrames implements Source.
@@ -60,7 +62,7 @@ func (l *lookahead) ReadFrames(ref Ref, frames []byte, offset int64) error {
 		return l.r.files.Source.ReadFrames(ref, frames, offset)
 	}
 	wanted := frameSpan{Ref: ref, from: offset, to: offset + int64(len(frames))}
-	if l.find(wanted) == nil {
+	if l.held.find(wanted) == nil {
 		spans := l.plan(wanted)
 		if len(spans) == 1 {
 			return l.r.files.ReadFrames(ref, frames, offset)
@@ -69,7 +71,7 @@ func (l *lookahead) ReadFrames(ref Ref, frames []byte, offset int64) error {
 			return err
 		}
 	}
-	copy(frames, l.find(wanted))
+	copy(frames, l.held.find(wanted))
 	return nil
 }
 
@@ -165,7 +167,7 @@ func (l *lookahead) fetch(spans []frameSpan, wanted frameSpan) (failure error) {
 	var fetching sync.WaitGroup
 	failures := make([]error, len(spans))
 	for i, s := range spans {
-		if spans[i].data = l.find(s); spans[i].data == nil {
+		if spans[i].data = l.held.find(s); spans[i].data == nil {
 			fetching.Go(func() {
 				data := make([]byte, s.to-s.from)
 				if failures[i] = files.ReadFrames(s.Ref, data, s.from); failures[i] == nil {
