@@ -114,6 +114,8 @@ func TestACopyThatMissedASplitBringsBackThePiecesThatAreGone(t *testing.T) {
 			}
 			c.Crash(0)
 			c.Restart(0)
+			// The meta range may still count the lost nodes among its five voters, and then waits for them.
+			c.Vouch(0)
 			c.AwaitReplication()
 			for device, want := range rounds {
 				c.expectDevice(0, device, want+1)
