@@ -45,9 +45,32 @@ func (m *Machine) RestoreDisk() error {
 // DropCopy deletes the copy, if there is one.
 func (m *Machine) DropCopy() error { return os.RemoveAll(m.copyDir()) }
 
+func (m *Machine) anchors() ([]string, error) {
+	return filepath.Glob(filepath.Join(m.Flag("--anchors"), fmt.Sprint("*-", m.Member())))
+}
+
+// TakeImage copies the folder of a node that is stopped or paused, and the anchor outside it too.
+func (m *Machine) TakeImage() error {
+	paths, err := m.anchors()
+	if len(paths) != 1 {
+		return errors.Join(fmt.Errorf("node %d has the anchors %q", m.ID, paths), err)
+	}
+	m.imagedAnchor, err = os.ReadFile(paths[0])
+	return errors.Join(err, m.CopyDisk())
+}
+
+// RestoreImage puts a stopped node's folder and anchor back to what TakeImage found.
+func (m *Machine) RestoreImage() error {
+	paths, err := m.anchors()
+	for _, path := range paths {
+		err = errors.Join(err, os.WriteFile(path, m.imagedAnchor, 0o600))
+	}
+	return errors.Join(err, m.RestoreDisk())
+}
+
 // LoseAnchor deletes the anchor that a stopped node keeps outside its folder.
 func (m *Machine) LoseAnchor() error {
-	paths, err := filepath.Glob(filepath.Join(m.Flag("--anchors"), fmt.Sprint("*-", m.Member())))
+	paths, err := m.anchors()
 	for _, path := range paths {
 		err = errors.Join(err, os.Remove(path))
 	}

@@ -24,6 +24,8 @@ type Machine struct {
 	Paused Spell
 	// shared holds the files in /dev/shm that any of its processes was seen to map.
 	shared []string
+	// imagedAnchor is what its anchor held at the last TakeImage.
+	imagedAnchor []byte
 
 	mutex   sync.Mutex
 	effects []*Effect

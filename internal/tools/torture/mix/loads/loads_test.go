@@ -83,6 +83,13 @@ func TestALoadFailsOnAWrongReplyAndOnlyThen(t *testing.T) {
 			s.Steps(w, 0, 1)
 			s.Finished(w)
 		}, []reply{{"logged", "1", ""}, {"not logged", "", "unlogged"}}},
+		{"resends", func(s *mixtest.StandIn, w *traffic.Work, reply string) {
+			s.On("shoal.stamp", "1000")
+			s.On("DELETE", "one")
+			s.On("SELECT value", reply)
+			s.Steps(w, 0, 1)
+			s.Audited(w)
+		}, []reply{{"gone", "", ""}, {"one that was not deleted", "2", ""}, {"back again", "1", "resent"}}},
 		{"cold", func(s *mixtest.StandIn, _ *traffic.Work, reply string) {
 			s.Bucket = &runner.Process{}
 			s.On("SELECT", "600000 180000300000, "+reply)

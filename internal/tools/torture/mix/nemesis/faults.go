@@ -37,11 +37,11 @@ const zombie = "zombie"
 
 // CutsNetwork reports whether a fault needs the firewall.
 func CutsNetwork(kind string) bool {
-	return slices.Contains([]string{"partition", "oneway", "lossy", "cutmajority", "amnesia", "storm", "hubs", zombie, "flicker", "zone"}, kind)
+	return slices.Contains([]string{"partition", "oneway", "lossy", "cutmajority", "amnesia", "storm", "hubs", zombie, "flicker", "zone", "demotion"}, kind)
 }
 
 func losesDisk(kind string) bool {
-	return slices.Contains([]string{"wipe", "olddisk", "drain", "oldvolume", "damage", badDisk, "fulldisk", zombie, "longdown", "amnesia", "storm"}, kind)
+	return slices.Contains([]string{"wipe", "olddisk", "drain", "oldvolume", "damage", badDisk, "fulldisk", zombie, "longdown", "amnesia", "storm", "rollback", "demotion"}, kind)
 }
 
 // A nemesis injects one kind of fault at a time, and lets the cluster recover before the next.
@@ -139,8 +139,8 @@ func (m *nemesis) strike(ctx context.Context, f *history.Fault) error {
 		return m.zombie(ctx, f)
 	case "hubs", "naps":
 		return m.hubs(ctx, f)
-	case "reboot", "rebootall", "stall", "stallboot", "flicker", "zone":
-		return m.machine(ctx, f, length)
+	case "reboot", "rebootall", "stall", "stallboot", "flicker", "zone", "rollback", "blackout", "trustanchor", "demotion":
+		return m.machine(ctx, f, n, length)
 	case "byhand":
 		return m.byHand(ctx)
 	case "nocopy":

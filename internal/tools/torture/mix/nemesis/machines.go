@@ -17,7 +17,8 @@ import (
 )
 
 // machineFaults are no part of "all", so that a seed keeps its choice of faults.
-var machineFaults = []string{"reboot", "rebootall", "stall", "stallboot", "flicker", "zone", "byhand", "nocopy", "lone", "flood", "ownreplicas", "powercut", "nobucket", "coldbucket", "release"}
+var machineFaults = []string{"reboot", "rebootall", "stall", "stallboot", "flicker", "zone", "byhand", "nocopy", "lone", "flood", "ownreplicas", "powercut", "nobucket", "coldbucket", "release",
+	"rollback", "blackout", "trustanchor", "demotion"}
 
 // reboot kills nodes, and deletes the shared memory that they had mapped.
 func (m *nemesis) reboot(ctx context.Context, f *history.Fault, length time.Duration, victims ...*traffic.Node) error {
@@ -68,14 +69,19 @@ func (m *nemesis) flicker(ctx context.Context, f *history.Fault) (err error) {
 	return err
 }
 
-func (m *nemesis) machine(ctx context.Context, f *history.Fault, length time.Duration) error {
-	if f.Kind == "flicker" {
+func (m *nemesis) machine(ctx context.Context, f *history.Fault, drawn *traffic.Node, length time.Duration) error {
+	switch f.Kind {
+	case "flicker":
 		return m.flicker(ctx, f)
-	}
-	if f.Kind == "rebootall" {
+	case "rebootall":
 		return m.reboot(ctx, f, length, m.Nodes...)
-	}
-	if f.Kind == "zone" {
+	case "rollback":
+		return m.rollBack(ctx, f)
+	case "blackout", "trustanchor":
+		return m.blackout(ctx, f, drawn)
+	case "demotion":
+		return m.demotion(ctx, f, drawn)
+	case "zone":
 		zone := func(n *traffic.Node) string { return n.Flag("--zone") }
 		lost := zone(m.Nodes[m.rng.IntN(len(m.Nodes))])
 		victims := slices.DeleteFunc(slices.Clone(m.Nodes), func(n *traffic.Node) bool { return zone(n) != lost })

@@ -238,11 +238,20 @@ func (r *Run) Send(ctx context.Context, what string, n *Node, body string) (stat
 
 // SendAs is Send with another token.
 func (r *Run) SendAs(ctx context.Context, what string, n *Node, token, body string) (status int, text []byte, err error) {
+	return r.send(ctx, what, n, http.Header{"Authorization": {"Token " + token}}, body)
+}
+
+// SendBy is Send with a deadline, which is a stamp of the cluster's clock.
+func (r *Run) SendBy(ctx context.Context, what string, n *Node, deadline int64, body string) (status int, text []byte, err error) {
+	return r.send(ctx, what, n, http.Header{"Authorization": {"Token " + r.Token}, "X-Shoal-Deadline": {fmt.Sprint(deadline)}}, body)
+}
+
+func (r *Run) send(ctx context.Context, what string, n *Node, header http.Header, body string) (status int, text []byte, err error) {
 	req, err := http.NewRequestWithContext(ctx, "POST", n.HTTPURL+"/api/v2/write?precision=ns", strings.NewReader(body))
 	if err != nil {
 		return 0, nil, err
 	}
-	req.Header.Set("Authorization", "Token "+token)
+	req.Header = header
 	pauses, asked := n.Paused.Mark(), time.Now()
 	resp, err := r.HTTP.RoundTrip(req)
 	if err != nil {
