@@ -137,7 +137,8 @@ func Open(options Options) (*Store, error) {
 	options.Memory.AddCache(&s.rowCache, rowCacheBytes)
 	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(options.Memory))
 	options.Memory.AddCache(&s.caches.Indexes, seriesCacheBytes(options.Memory))
-	options.Memory.AddCache(&s.segmentCache, seriesCacheBytes(options.Memory)/2)
+	// Every window that starts in a segment needs its table of chunks, which is 3.5 MB for a line's day.
+	options.Memory.AddCache(&s.segmentCache, seriesCacheBytes(options.Memory)*3/2)
 	options.Memory.AddCache(&s.memo, seriesCacheBytes(options.Memory)/2)
 	correctionsBytes := options.Memory.Share(correctionsPercent, maxCorrectionsBytes)
 	s.corrections.MostEach = correctionsBytes / correctionsShare
