@@ -70,6 +70,8 @@ type testNode struct {
 	anchorDisk *vfs.MemFS
 	verdicts   []Epoch
 	shared     SharedMemory
+	// lastNote is Anchors.Last.
+	lastNote []byte
 	// lives counts those that have ended.
 	lives Life
 }

@@ -25,7 +25,7 @@ func (c *cluster) must(err error) {
 
 func (c *cluster) openAnchors(n *testNode) Anchors {
 	if n.anchorDisk == nil {
-		return Anchors{}
+		return Anchors{Last: n.lastNote}
 	}
 	note, err := wal.ReadAnchor(n.anchorDisk, "/anchor")
 	c.must(err)

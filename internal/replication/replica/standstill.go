@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"shoal/internal/storage/wal"
 	"shoal/internal/system/life"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -20,8 +21,8 @@ type Machine interface {
 	KeepPeerTimer(topology.NodeID, life.PeerTimer)
 }
 
-// resumeLife ends the node's life unless the log ends where that noted. A kill may have come between a sync and its note.
-// A log that goes further was written by a program that took no notes, and may have been rolled back meanwhile.
+// resumeLife ends the node's life unless the log ends where that noted. A kill may have come between a sync and its note,
+// in the noted run and in each since. A log that goes further was written by a program that took no notes, and may have been rolled back meanwhile.
 func (h *Host) resumeLife() {
 	if h.config.Machine != nil {
 		// A delay between the two looks can only cost this node its life, and not its peers theirs.
@@ -33,7 +34,8 @@ func (h *Host) resumeLife() {
 	}
 	in := wire.NewReader(h.config.Anchors.Last)
 	last := readSyncPoint(&in)
-	if in.Err() != nil || len(h.identity.runs) == 0 || !h.identity.remembers(last) || h.disk.synced > last.position+1 {
+	if in.Err() != nil || len(h.identity.runs) == 0 || !h.identity.remembers(last) ||
+		h.disk.synced > last.position+1+wal.Position(h.identity.run().number()-last.run.number()) {
 		h.renewLife("its log is not as it was left")
 	}
 }

@@ -106,3 +106,28 @@ func (c *cluster) readAcrossPauseAndLostLeader(pause time.Duration) Readability 
 	_, result := c.tryRead(3, testKey(1), readAt)
 	return result
 }
+
+func TestALifeOutlastsKillsThatEachComeBeforeANoteButNotARunThatTakesNone(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	n := c.node(2)
+	c.run(time.Second)
+	c.await("an idle log", time.Second, func() bool { return !n.host.disk.writing })
+	n.lastNote = syncPoint{n.host.identity.epoch, n.host.identity.run(), n.host.disk.synced - 1}.append(nil)
+	restart := func() (lifeEnded bool) {
+		life := n.Current()
+		c.kill(2)
+		c.start(2)
+		first := n.host.disk.synced
+		c.await("its first write", 5*time.Second, func() bool { return n.host.disk.synced > first })
+		return n.Current() != life
+	}
+	for kill := range 4 {
+		if restart() {
+			t.Fatalf("kill %d has ended the life", kill+1)
+		}
+	}
+	c.mustWrite(devices, testKey(1))
+	if c.run(time.Second); !restart() {
+		t.Error("the life has outlasted writes that no note was taken of")
+	}
+}

@@ -22,8 +22,9 @@ const Root = "/dev/shm"
 
 // Segment belongs to one goroutine at a time.
 type Segment struct {
-	file *os.File
-	data []byte
+	// lock is the file once more. A mapping keeps its own open, and so locked, until Linux frees the memory of a process that has ended.
+	file, lock *os.File
+	data       []byte
 }
 
 // Open returns the segment of a folder as its last user left it. It deletes those of folders that no longer exist.
@@ -47,7 +48,7 @@ func Open(root, folder string) (*Segment, error) {
 	}
 	s := &Segment{file: file}
 	if err := s.attach(); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", file.Name(), err), file.Close())
+		return nil, errors.Join(fmt.Errorf("%s: %w", file.Name(), err), s.closeFiles())
 	}
 	return s, nil
 }
@@ -100,8 +101,11 @@ func removeOrphans(dir string) {
 	}
 }
 
-func (s *Segment) attach() error {
-	if err := unix.Flock(int(s.file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+func (s *Segment) attach() (err error) {
+	if s.lock, err = os.Open(s.file.Name()); err != nil {
+		return err
+	}
+	if err := unix.Flock(int(s.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return err
 	}
 	info, err := s.file.Stat()
@@ -134,10 +138,12 @@ func (s *Segment) resize(size int) error {
 }
 
 // Close leaves the bytes for the folder's next user.
-func (s *Segment) Close() error { return errors.Join(unix.Munmap(s.data), s.file.Close()) }
+func (s *Segment) Close() error { return errors.Join(unix.Munmap(s.data), s.closeFiles()) }
+
+func (s *Segment) closeFiles() error { return errors.Join(s.file.Close(), s.lock.Close()) }
 
 // Detach is Close for bytes that may still be in use. Their addresses stay valid, as zeros that nobody shares.
 func (s *Segment) Detach() error {
 	_, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&s.data[0]), uintptr(len(s.data)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_FIXED|unix.MAP_PRIVATE|unix.MAP_ANON)
-	return errors.Join(err, s.file.Close())
+	return errors.Join(err, s.closeFiles())
 }

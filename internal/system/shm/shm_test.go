@@ -70,6 +70,23 @@ func TestAFolderOnADiskIsNoSharedMemory(t *testing.T) {
 	}
 }
 
+// Linux may free the memory of a killed process well after it has closed its files.
+func TestAMappingThatOutlastsItsProcessKeepsNobodyOut(t *testing.T) {
+	root, folder := must(os.MkdirTemp(Root, "")), t.TempDir()
+	defer os.RemoveAll(root)
+	killed := must(Open(root, folder))
+	defer func() { _ = unix.Munmap(killed.data) }() // It fails only for what is not mapped.
+	killed.Bytes()[0] = 1
+	if err := killed.closeFiles(); err != nil {
+		t.Fatal(err)
+	}
+	next, err := Open(root, folder)
+	if err != nil || next.Bytes()[0] != 1 {
+		t.Fatalf("the next process has not found the bytes: %v", err)
+	}
+	defer next.Close()
+}
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
