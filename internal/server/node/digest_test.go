@@ -14,6 +14,7 @@ import (
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/storage"
 	"shoal/internal/storage/command"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 )
 
@@ -28,6 +29,7 @@ func (l *mismatchLog) Write(line []byte) (int, error) {
 }
 
 func TestNothingIsSealedWhileOneVoterHasOtherReadings(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	check := func(err error) {
 		if t.Helper(); err != nil {

@@ -167,6 +167,7 @@ func TestAnAcknowledgedWriteThatIsLostVoidsTheRun(t *testing.T) {
 }
 
 func TestANodeThatIsDownIsLeftOutOrTriedInVain(t *testing.T) {
+	tier.Long(t)
 	tier.NoRace(t)
 	cluster := startCluster(t)
 	config, manifest := smallRun(t, cluster, "veltra"), cluster.Manifest()

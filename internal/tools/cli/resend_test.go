@@ -9,10 +9,12 @@ import (
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 // A command leaves a paused node, and ends. What it saved is removed, and only then does the node read what it was sent.
 func TestAStatementThatWaitedInAPausedNodeUndoesNoDeletion(t *testing.T) {
+	tier.Long(t)
 	const tables = "CREATE TABLE orders (id int PRIMARY KEY); ALTER TABLE readings SET (backfill = on)"
 	const all = "SELECT ((SELECT count(*) FROM readings) + (SELECT count(*) FROM rejected_readings) + (SELECT count(*) FROM orders))::text"
 	good, bad, rows, saved := filepath.Join(t.TempDir(), "good.csv"), filepath.Join(t.TempDir(), "bad.csv"), filepath.Join(t.TempDir(), "rows.csv"), t.TempDir()

@@ -81,6 +81,7 @@ type zeros struct{}
 func (zeros) Read(into []byte) (int, error) { return len(into), nil }
 
 func TestWorkOnANodeThatFallsSilentEnds(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for name, work := range map[string]func(context.Context, *pgx.Conn) error{
 		"reading": func(ctx context.Context, connection *pgx.Conn) error { return connection.Ping(ctx) },

@@ -16,6 +16,7 @@ import (
 
 	"github.com/eclipse/paho.golang/paho"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/mqtt/mqtttest"
 )
 
@@ -29,6 +30,7 @@ func (r *rig) mustStop() {
 }
 
 func TestAForbiddenPlantsMessagesStayAtTheBrokerWhileOthersPass(t *testing.T) {
+	tier.Long(t)
 	inEachVersion(t, "json", "+/+/+", func(t *testing.T, r *rig) {
 		r.rows("SELECT shoal.limit_to_plants('broker', '{p}')::text")
 		client := r.mustStart()
@@ -216,6 +218,7 @@ func TestTheQueueOfASessionWithOverlappingFiltersAndNoStateIsSavedOnce(t *testin
 }
 
 func TestTheBrokersQueueOutlastsAChangeOfFlags(t *testing.T) {
+	tier.Long(t)
 	inEachVersion(t, "json", "a/{plant}/{line}/{device}", func(t *testing.T, r *rig) {
 		r.config.Table, r.config.Topics = "wrong", append(r.config.Topics, "gone/+/+/+")
 		client := r.mustStart()
@@ -247,6 +250,7 @@ func TestASubscriptionOfQoS0IsRefusedUnlessItIsAllowed(t *testing.T) {
 }
 
 func TestAMessageThatFitsNoPostStopsNoOther(t *testing.T) {
+	tier.Long(t)
 	r := newRig(t, "line", "+/+/+")
 	client := r.mustStart()
 	// Its lines must be sorted before they are parted.

@@ -10,6 +10,8 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"testing"
+
+	"shoal/internal/tests/tier"
 )
 
 // proxy returns an address of the rig's cluster. intercept reports whether it has dealt with a post that has lines.
@@ -30,6 +32,7 @@ func (r *rig) proxy(intercept func(http.ResponseWriter, *http.Request) bool, adj
 }
 
 func TestAPostThatWaitedInAPausedNodeUndoesNoDeletion(t *testing.T) {
+	tier.Long(t)
 	const spike, next = "readings,plant=p,line=l,device=d a=9999 1710324000000000000\n", "readings,plant=p,line=l,device=d a=1 1710324001000000000\n"
 	silence := func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
 	for name, c := range map[string]struct {

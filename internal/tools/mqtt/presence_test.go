@@ -18,6 +18,7 @@ import (
 )
 
 func TestTheHostResignsBeforeItsQueueIsFull(t *testing.T) {
+	tier.Long(t)
 	r := newRig(t, "sparkplug", "spBv1.0/#")
 	var away sync.RWMutex
 	node, _ := url.Parse(r.cluster.HTTPURL(0))
@@ -86,6 +87,7 @@ func TestALostConnectionMakesSensorsStaleAndIsRecorded(t *testing.T) {
 }
 
 func TestAHostIDThatALiveHostHasIsRefused(t *testing.T) {
+	tier.Long(t)
 	inEachVersion(t, "sparkplug", "spBv1.0/a/#", func(t *testing.T, r *rig) {
 		const topic = "spBv1.0/STATE/scada"
 		edge := r.broker.Connect(nil, topic)

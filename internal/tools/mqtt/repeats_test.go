@@ -104,6 +104,7 @@ func TestAMessageOfQoS0ThatComesByAnOldAndANewFilterIsStoredOnce(t *testing.T) {
 }
 
 func TestARetainedMessageThatOthersHaveFollowedBringsNoDeletedReadingBack(t *testing.T) {
+	tier.Long(t)
 	inEachVersion(t, "json", "+/+/+", func(t *testing.T, r *rig) {
 		client := r.mustStart()
 		if _, err := client.Publish(t.Context(), &paho.Publish{Topic: "p/l/kept", Payload: []byte(sample(0)), QoS: 1, Retain: true}); err != nil {

@@ -8,9 +8,12 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"shoal/internal/tests/tier"
 )
 
 func TestAMessageThatIsTooLargeToReadIsRecordedAndCostsOnlyItself(t *testing.T) {
+	tier.Long(t)
 	for _, isOld := range []bool{false, true} {
 		t.Run(map[bool]string{false: "5", true: "3.1.1"}[isOld], func(t *testing.T) {
 			r := newRig(t, "json", "+/+/+")

@@ -64,6 +64,7 @@ func TestSparkplugsTypesAndQualities(t *testing.T) {
 }
 
 func TestThePrimaryHostAsksForBirthsAndCountsGaps(t *testing.T) {
+	tier.Long(t)
 	inEachVersion(t, "sparkplug", "spBv1.0/#", func(t *testing.T, r *rig) {
 		edge := r.broker.Connect(nil, "spBv1.0/STATE/scada", "spBv1.0/g/NCMD/+")
 		expect := func(topic, part string) {

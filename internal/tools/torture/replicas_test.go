@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"shoal/internal/tests/tier"
 )
 
 // forget deletes from a stopped node's store the keys of one kind that name a device. No checksum fails afterwards.
@@ -36,6 +38,7 @@ func forget(n *node, kind byte, d device) (err error) {
 }
 
 func TestAuditNamesTheReplicaThatDiffers(t *testing.T) {
+	tier.Long(t)
 	program, err := os.Executable() // TestMain makes it stand in for shoal.
 	if err != nil {
 		t.Fatal(err)
