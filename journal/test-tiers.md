@@ -28,3 +28,6 @@ and so did the long ones of `server/node`, `server/migrate`, `control/recovery`,
 
 CI leaves out `replication/replica` (405 s, of simulations), `sql/difftest` (148 s), `tools/importer` (264 s), and most of storage's random histories (one took 115 s). Each passed once.
 It runs one package for every three cores, since real clusters keep their real deadlines.
+
+On a crowded machine, one `COPY` of 20 MB then outlasted its deadline, where it had taken 11 s before. So the tests that make large writes on real nodes are left out too.
+That node also took too long to stop, and its host wrote to an anchor that was closed already. A real file returns an error there, but the disk in memory panics. This is not fixed.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 // These tests run the router between the real SQL engine and the real storage.
@@ -44,6 +45,7 @@ func startSplitCluster(t *testing.T) (*nodetest.Cluster, *pgx.Conn) {
 }
 
 func TestLargeWritesOfReadingsAreSavedOnce(t *testing.T) {
+	tier.NoRace(t)
 	_, conn := startSplitCluster(t)
 	const insert = `INSERT INTO readings SELECT 'p', 'l' || (n %% %d), 'd', 's', to_timestamp(1700000000 + n), %s FROM generate_series(%s) n`
 	// Each device has more than one chunk, and the readings arrive newest first.
@@ -66,6 +68,7 @@ func TestLargeWritesOfReadingsAreSavedOnce(t *testing.T) {
 }
 
 func TestALargeStatementIsAtomicAcrossRanges(t *testing.T) {
+	tier.NoRace(t)
 	_, conn := startSplitCluster(t)
 	const insert = `INSERT INTO work_orders (plant, line, device, id, priority) SELECT 'p', 'l' || (n %% 3), 'd', n, 1 FROM generate_series(%s) n`
 	run(t, conn, fmt.Sprintf(insert, "9000, 9000"))

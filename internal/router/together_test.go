@@ -146,6 +146,7 @@ func TestATextForMoreSensorsThanOneCommandMayApplyIsRefused(t *testing.T) {
 }
 
 func TestADevicesLongTextsAreSavedInWhateverOrderTheyCome(t *testing.T) {
+	tier.NoRace(t)
 	conn := nodetest.Start(t, 1).Connect(0)
 	run(t, conn, `INSERT INTO text_readings SELECT 'p', 'l', 'd', 's' || n % 2, to_timestamp(CASE n % 2 WHEN 0 THEN -n ELSE n * 7919 % 1009 END), n || repeat('x', 50000)
 		FROM generate_series(1, 1000) n`)

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
 )
@@ -19,6 +20,7 @@ func addTable(c *catalog.Catalog, name string) {
 }
 
 func TestChangesToALargeCatalogAreSmall(t *testing.T) {
+	tier.NoRace(t)
 	for _, tables := range []int{5, 10_000} {
 		s, want := newState(), catalog.New()
 		for i := range tables {

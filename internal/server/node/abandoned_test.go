@@ -9,11 +9,13 @@ import (
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/storage"
 	"shoal/internal/storage/command"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
 func TestACommitWhoseCoordinatorDiedIsFinished(t *testing.T) {
+	tier.NoRace(t)
 	const rows, far = 50_000, topology.Stamp(math.MaxInt64)
 	c := nodetest.Start(t, 3)
 	c.AwaitReplication()

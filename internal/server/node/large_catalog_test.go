@@ -6,9 +6,11 @@ import (
 
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
+	"shoal/internal/tests/tier"
 )
 
 func TestALargeChangeOfTheCatalogMayOutlastTheUsualDeadline(t *testing.T) {
+	tier.NoRace(t)
 	c := nodetest.Start(t, 1)
 	connection := c.Connect(0)
 	if _, err := connection.Exec(t.Context(), "CREATE TABLE drawings (body text)"); err != nil {

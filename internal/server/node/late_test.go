@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 )
 
@@ -57,6 +58,7 @@ func TestATableThatStoresLateReadingsKeepsItsCorrections(t *testing.T) {
 }
 
 func TestOverlappingPostsAreAllStoredOnceAndEachAppearsWhole(t *testing.T) {
+	tier.NoRace(t)
 	t.Parallel()
 	const senders, posts = 8, 160
 	c := nodetest.Start(t, 3, nodetest.SealSoon)

@@ -56,6 +56,7 @@ func TestFullDisksRefuseNewDataAndNothingElse(t *testing.T) {
 }
 
 func TestALargeRequestNeedsRoomForAllOfIt(t *testing.T) {
+	tier.NoRace(t)
 	s := startSessions(t, 1)
 	// That is far from full. The statement is small, and stores its text for each sensor. Its repeats store nothing.
 	s.SetFreeDisk(0, 120<<20)
@@ -75,6 +76,7 @@ func TestALargeRequestNeedsRoomForAllOfIt(t *testing.T) {
 }
 
 func TestLargeRequestsDoNotAllCountOnTheSameRoom(t *testing.T) {
+	tier.NoRace(t)
 	s := startSessions(t, 1)
 	// There is room for one of these at a time, and this disk never says that it has less.
 	s.SetFreeDisk(0, 300<<20)

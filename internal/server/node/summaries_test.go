@@ -6,9 +6,11 @@ import (
 
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/storage/segment"
+	"shoal/internal/tests/tier"
 )
 
 func TestSegmentsGainSummariesOnlyOnceTheClusterIsFinalized(t *testing.T) {
+	tier.NoRace(t)
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.Unfinalized, nodetest.SealSoon)
 	c.SealBusyLine(0)

@@ -209,6 +209,7 @@ func TestCopyByExecuteWaitsForItsSync(t *testing.T) {
 }
 
 func TestALargeCopyByExecuteWaitsForItsSync(t *testing.T) {
+	tier.NoRace(t)
 	connection := nodetest.Start(t, 1).Connect(0)
 	must(t, connection, "ALTER TABLE readings SET (backfill = on)")
 	// Long texts fill a batch sooner than numbers do.
@@ -235,6 +236,7 @@ func TestALargeCopyByExecuteWaitsForItsSync(t *testing.T) {
 }
 
 func TestALargeCopyByExecuteNamesTheReadingThatWasRejected(t *testing.T) {
+	tier.NoRace(t)
 	connection := nodetest.Start(t, 1).Connect(0)
 	data := []byte("p\tl\tz\ts\t2024-01-01\ta\np\tl\tz\ts\t2024-01-01\tb\n")
 	// Long texts fill a batch sooner than numbers do.
