@@ -28,6 +28,8 @@ helpers for tests. Without imports, comments and blank lines it is 11,001 and 11
 
 On four cores, short mixes passed with power cuts, an upgrade from 0.5.0, a silent bucket beside MQTT and the benchmark, and lost zones. One of fifteen kinds of fault failed: under `stallboot`
 the load `bank` got a `72000` that promise 2 allows beside a reboot, and that the checker has always counted. That judge was left as it was.
+The run `flood` fails with `crowded-out`, for single inserts in transactions: 20 times, 8 times under the old checker, and twice with 0.5.0, in one run each on a busy machine.
+The scenarios' tests took 273 s before and 261 s after, in one run each. The checker's took 0.3 s, and still do.
 No fault needed a new expectation for the wait of a rebooted majority, or for demotion: each brings every machine back before it judges recovery.
 
 ## Inventory

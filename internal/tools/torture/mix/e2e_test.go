@@ -75,6 +75,9 @@ func shim(id, mode string) error {
 	line := regexp.MustCompile(`readings,plant=(\w+),line=(\w+),device=(\w+),sensor=(\w+) value=(\d+) (\d+)000\n`)
 	return http.ListenAndServe("127.0.0.1:1123"+id, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/ready" {
+			if _, err := db.Exec(ctx, "SELECT shoal.quorum()"); err != nil {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
 			return
 		}
 		body, _ := io.ReadAll(r.Body)

@@ -14,7 +14,7 @@ import (
 )
 
 const localJoinSQL = `EXPLAIN ANALYZE SELECT r.sensor, w.id, count(*), sum(p.n) FROM readings r JOIN work_orders w USING (plant, line, device)
-	JOIN @parts p USING (plant, line, device) WHERE %s AND p.id = w.id GROUP BY r.sensor, w.id`
+	JOIN @localparts p USING (plant, line, device) WHERE %s AND p.id = w.id GROUP BY r.sensor, w.id`
 
 // newLocal gives one device most of the rows and much of the load, which tempts a cut inside it.
 // No range may start inside a device, and joins on the device key must run at the replicas.
@@ -38,8 +38,8 @@ func newLocal(r *traffic.Run) *traffic.Work {
 	}
 	return &traffic.Work{
 		Schema: []string{
-			"CREATE TABLE IF NOT EXISTS @parts (" + fleet.KeyColumns + ", id bigint, n bigint, PRIMARY KEY (plant, line, device, id))",
-			fmt.Sprintf("INSERT INTO @parts SELECT %s, g, g FROM generate_series(1, 20000) g ON CONFLICT DO NOTHING", r.Fleet.At(giant))},
+			"CREATE TABLE IF NOT EXISTS @localparts (" + fleet.KeyColumns + ", id bigint, n bigint, PRIMARY KEY (plant, line, device, id))",
+			fmt.Sprintf("INSERT INTO @localparts SELECT %s, g, g FROM generate_series(1, 20000) g ON CONFLICT DO NOTHING", r.Fleet.At(giant))},
 		Clients: []traffic.Client{{Copies: 2, Pause: 10 * time.Millisecond, Step: join}, {Copies: 1, Pause: 500 * time.Millisecond, Step: func(ctx context.Context, w *traffic.Writer) { _ = cuts(ctx, w.AnyNode()) }}},
 		Audit:   cuts, Needs: []string{"local join", "cuts", "event split"},
 	}
