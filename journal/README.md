@@ -92,6 +92,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Backup: a short snapshot, then prefixes](backup.md)
 - [An index by time, made of pages that readers build](time-index.md)
 - [Windows of hours, from cold](cold-history.md)
+- [History that needs no warming](summaries.md)
 - [One warm copy of a line's history](one-warm-copy.md)
 - [Text readings](text-readings.md)
 - [Rejected readings in packs](rejected-readings.md)
@@ -154,6 +155,8 @@ here are from the time of each decision. Packages have the names that they had t
 
 - [Checking every answer at 20,000 queries a second](answer-checker.md)
 - [Comparing answers with PostgreSQL's](differential-test.md)
+- [A short tier of tests, and the race detector](test-tiers.md)
+- [One harness](one-harness.md)
 - [The seeded simulation](simulation.md)
 - [An independent check of the promises](independent-check.md), [that of 0.5.0](independent-check-0.5.0.md), and [one with power cuts, buckets and floods](independent-check-power-and-floods.md)
 - [Keeping history on its range's voters](history-on-voters.md)
