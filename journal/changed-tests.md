@@ -771,3 +771,23 @@ A model that wrote none of these changes read them.
 
 That model changed one test itself, and no second has read that. Two cases of `TestALongerRetentionBringsBackNothingThatWasDeleted` demanded that `value >= (SELECT max(value) ...)` takes a hidden 40 beside a hidden 50.
 They now demand that [it stays](bugs/a-delete-took-hidden-readings-that-had-partners.md), and five cases are new.
+
+## The tiers, the harness, the summaries and the last changes
+
+A model that wrote none of these changes read them against `9f7c1dcd`. It tightened the first two, and nobody else has read that.
+
+| Test | Verdict |
+| --- | --- |
+| `recovery` `TestACopyThatMissedASplitBringsBackThePiecesThatAreGone` | Weaker than it had to be, and mostly restored. It vouched after every power cut, which would hide a needless wait. It now vouches only if the meta range or the keepers still list a lost node. All 150 runs passed: it vouched in 17 of 60 on one thread, and in none of the other 90. **That wait is real:** a reboot just after `shoal recover` can wait for nodes that were named as lost |
+| `sim` `TestStarvedNodesAreNotTakenForAMissingMajority` | Stricter on `58000`. The first seed must give a `53000` again with starved voters, and with all nodes starved. **With starved hubs it is not restored:** that seed now gives no error at all, and four of the next five give `53000` |
+| `node` `TestANodeWithNoRoomLeavesNewSensorsWithTheirSender` | As strict, with the same counts. Its former line gives 2 rejected and 3 refused in place of 1 and 4. That fits the new conflict of a bad status with a good value, which has its own test |
+| `node` `TestALongerRetentionBringsBackNothingThatWasDeleted` | Rightly changed with its behaviour, and still exact. The 40 matches only while the 50 is hidden, and the manual says that such a row stays. The test is new since 0.5.0 |
+| The short tier and the race detector | No seed, count or limit of the full run changed. Each of the three helpers does nothing without `-short` or `-race`, and `.ci/run` runs everything without them first |
+| `gossip` `TestEveryFieldOfALoadTravels`, `sql` `TestALongScriptsStatements…`, `upkeep`'s runner | As strict |
+| The later vouches and kills in `node`, `recovery` and `shm`'s root in `/dev/shm` | The assertions are the same, or more |
+| The checker's tests, and those of `segments`, expiry and leases that moved | All the names remain. A script compared each one's numbers and comparisons. Only three of the checker's and one of `segments` differ, which fits the listed changes |
+| `scripts/check-promises` | Each earlier run has its nodes, duration, rate, faults and loads. Two runs are new |
+| `TestPostgres` | The same duration, rate and seed, and its stand-in's `/ready` is now honest. **CI only compiles it** |
+| Tests of segments, trends and restores, with format 2 | As strict or stricter. `TestTrendsComeBack` and `durability` draw other numbers from the same seeds. Format 1 is now written only in a share of the random tests |
+
+Of the 2,226 names of tests in 0.5.0, 78 are gone. Each was renamed, or went with a mechanism and is covered above, by name or by file. The script found the same numbers and comparisons in all that only took the new words for read replicas, queues, caps, costly work and merge locks.

@@ -158,7 +158,7 @@ func checkOldDisk(t *testing.T, restore func(*nodetest.Cluster, int, *vfs.MemFS)
 	restore(c, b, old)
 	c.SetFaults(cutOff, fault.Plan{})
 	c.Restart(b)
-	// For 10 s any restarted replica waits for A, whatever it knows of its disk.
+	// A replica whose machine has restarted waits for A without limit, whatever it knows of its disk.
 	for _, pause := range []time.Duration{0, 0, 10 * time.Second} {
 		time.Sleep(pause)
 		var count int

@@ -155,10 +155,13 @@ func (s *scene) starve(n *node, longestPause time.Duration) (end func()) {
 func TestStarvedNodesAreNotTakenForAMissingMajority(t *testing.T) {
 	for name, starved := range map[string][]topology.NodeID{"voters": {1, 2, 3}, "hubs": {firstHub, secondHub}, "all": {1, 2, 3, 4, 5, 6}} {
 		t.Run(name, func(t *testing.T) {
-			// Some runs are not slow enough for any refusal.
 			codes := map[sqlstate.Code]int{}
 			for seed := range uint64(6) {
 				stageFrom(t, *firstSeed+seed, firstQuiet, func(s *scene) { s.countErrorsWhileStarving(starved, codes) })
+				// Only starved hubs may leave a run without any refusal.
+				if name != "hubs" && codes[sqlstate.Overloaded] == 0 {
+					t.Fatalf("the voters were running slowly, and the errors were %v", codes)
+				}
 			}
 			if codes[sqlstate.Unavailable] > 0 || codes[sqlstate.Overloaded] == 0 {
 				t.Errorf("every node was running slowly, and the errors were %v", codes)
