@@ -12,16 +12,29 @@ skipped ids, a meta leader's tenure, rival pieces of splits) bred further cases,
 | Witnesses that record a lagging voter before each commit without it | Not built. It alone cures a power cut unaided, but adds a protocol to every slow write |
 | **Lives in each range's state, and a quorum counted outside Raft** | Chosen. It adapts the dynamic quorums of Dinis, Druschel and Rodrigues (NDSS 2023). [The rules](../docs/internals/replication.md#suspects) are in the manual, and [the price](lives.md) in the entry on lives |
 
+## Decisions
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Who says that a voter is suspect? | The sender, in one byte before the message, as in the model | The receiver, from its own record. A candidate that has not applied the clearing entry then distrusts a cleared voter for ever |
+| How is Raft kept from counting majorities? | Trusted votes pass at once, and those of suspects wait for a quorum. Commits are gated where they were already released | Holding back all votes would have changed every healthy election |
+| What kind of entry records lives? | An ordinary one, which starts no generation | As a change of members it would wait for merges and joint configurations, and make others' plans stale |
+| When does a range come under the rule? | With its first such entry, which names all members that are up | I first built it by member. A voter that was rolled back to its first snapshot then had no life, and fell back to the weaker check |
+| What does a vouch do? | Clears the life, and skips 2^24 terms | Without the skip, a false vouch reuses terms, and no replica can see the conflict |
+| What does `shoal recover` do with a waiting majority? | Vouches for its survivors | Reviving them would throw away a sound replica of each range |
+
 ## What the model had left out
 
 - **A voter that is known to have forgotten** has no replica to vote with. Counted as absent, it made a cluster wait although all its machines had returned. It counts as a suspect that agrees.
 - **An answer that waits for the disk** can leave after its sender was cleared, and pass for a trusted one. It is dropped once its term is decided.
+- **An acknowledgement of a suspect that is then cleared** has to be asked for again, or its entry waits for the next write.
+- **A voter whose store is empty** needed a snapshot from a range that could elect nobody without it, and whose snapshots were too old. It now says how far its log is committed. One of 3,000 seeds found that.
 - **A suspect that is far behind** does not know the range's members, and so not that the range waits for it. Neither the advice nor a vouch reached it, until the others told it.
 - **Two rollbacks in turn** in the simulation first looked like a bug. A peer exposed the first one late, that node gave up all its replicas, and the second was then a second lost disk.
 
 ## Whether the tests notice
 
-`internal/tests/sim/remove-safeguards` takes one part out at a time, and runs 1,500 seeds.
+`internal/tests/sim/remove-safeguards` takes one part out at a time, and was given the 300 runs of `TestRollbacks` alone. All 300 pass with nothing taken out.
 
 | Part removed | Noticed by |
 | --- | --- |
@@ -31,7 +44,24 @@ skipped ids, a meta leader's tenure, rival pieces of splits) bred further cases,
 | Pieces inherit lives; changes of members keep them | Seeds 48 and 99 |
 | A voter that forgot is present | Seed 281: the cluster does not serve again |
 | Either half of a joint configuration; no second vote; no late answers | No seed. Each has a test of its own that fails |
-| A removed voter is not present | **No seed, and no test was named** |
+| A removed voter is not present | No seed, and at first no test. `TestOnlyAVoterThatHasNotGivenItsReplicaUpCountsAsForgetful` now fails |
+
+## The price
+
+Simulated time in the replica's test cluster, with three voters and syncs of under 1 ms. Each figure is the median and the worst of 21 seeds, in ms. Both columns are this release.
+
+| Event | Before finalizing | With the rule |
+| --- | --- | --- |
+| A write | 1.1, 1.4 | 0.8, 1.3 |
+| A write with one slow voter | 1.9, 2.5 | 0.9, 1.4 |
+| A write with one dead voter | 2.0, 2.7 | 1.0, 1.5 |
+| A rebooted voter is cleared | 16, 16 | 4, 19 |
+| The first write after a power cut of all | 245, 248 | 132, 134 |
+| The first write after all are killed, and two start | 660, 661 | 635, 636 |
+
+Release 0.5.0 took over 10 s for the last. Writes are quicker because they no longer wait for a second round. So after a false vouch, a holder cannot tell that its last 64 ms were acknowledged.
+
+I also deleted the rule that a node with a stopped replica keeps its others. Choosing that node's history then lost a range, so it is back.
 
 ## What is left
 

@@ -354,6 +354,27 @@ func TestAVouchReachesAVoterThatTakesItselfForALearner(t *testing.T) {
 	c.mustServeWithin(5 * time.Second)
 }
 
+func TestOnlyAVoterThatHasNotGivenItsReplicaUpCountsAsForgetful(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	removed := c.replica(3, devices).self
+	c.mustChange(devices, Move{From: 3, To: 4})
+	c.settle()
+	c.await("the replica to go", time.Second, func() bool { return c.replica(3, devices) == nil })
+	for id, want := range map[topology.ReplicaID]bool{removed: false, removed + 10: true} {
+		var got []bool
+		c.lose = func(from, _ topology.NodeID, m message) bool {
+			if from == 3 && m.kind == kindAbsent && m.from == id {
+				got = append(got, m.suspect)
+			}
+			return false
+		}
+		c.node(3).host.handle(&message{kind: kindMark, node: 1, rangeID: devices, to: id})
+		if c.run(tickInterval); !slices.Equal(got, []bool{want}) {
+			t.Errorf("asked as replica %d, it says %v, want %t", id, got, want)
+		}
+	}
+}
+
 func TestASuspectCandidateGetsNoSecondVoteInATerm(t *testing.T) {
 	for _, fromSuspect := range []bool{false, true} {
 		c := newCluster(t, 1, 3, 3)
