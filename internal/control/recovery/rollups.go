@@ -52,7 +52,7 @@ func (found *survey) unmendable(survivors []Copy) (all []Unmendable) {
 	return all
 }
 
-// wholeIn knows nothing of a remnant, as its node has gone on without it.
+// wholeIn knows nothing of a split's leftover, as its node has gone on without it.
 func (found *survey) wholeIn(survivor Copy) catalog.FrozenTimes {
 	if survivor.Remnant {
 		return nil

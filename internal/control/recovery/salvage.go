@@ -42,7 +42,7 @@ func (s service) data(ctx context.Context, id topology.RangeID) (statemachine.Re
 	if err != nil {
 		return nil, err
 	}
-	for _, r := range slices.Concat(status.Ranges, status.Remnants) {
+	for _, r := range slices.Concat(status.Ranges, status.Leftovers) {
 		if data, ok := r.Data.(statemachine.Revivable); ok && r.Range.ID == id {
 			return data, nil
 		}

@@ -114,7 +114,7 @@ func (s service) list(ctx context.Context, q question) (holdings, error) {
 	case unsettled:
 		held.Doubt = "it is starting, or saving a replica"
 	}
-	for i, r := range slices.Concat(status.Ranges, status.Remnants) {
+	for i, r := range slices.Concat(status.Ranges, status.Leftovers) {
 		holed := storage.IsHoled(r.Data)
 		c := Copy{Range: r.Range, Node: held.Node, LastTerm: r.LastTerm, LastIndex: r.LastIndex, Complete: r.Complete && !holed, OutOfDate: r.Lost, Broken: r.Broken, Diverged: len(r.Diverged) > 0}
 		c.Holed, c.Bereft, c.Halted, c.Remnant = holed, holed && r.Data.(*storage.Range).OldHistory().Bereft(), r.Halted, i >= len(status.Ranges)

@@ -11,8 +11,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// remnantPieces is how many ranges a round looks up for one remnant. Any others have their turn once those are cut off.
-const remnantPieces = 256
+// leftoverPieces is how many ranges a round looks up for one leftover. Any others have their turn once those are cut off.
+const leftoverPieces = 256
 
 // Strays shows the host what the directory says of its replicas that have no leader, and of the keys that it
 // keeps of replicas which missed a split. The host drops those that no range wants.
@@ -31,7 +31,7 @@ func (s Strays) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.checkLeaderless(ctx, status.Ranges), s.checkRemnants(ctx, &status))
+	return errors.Join(s.checkLeaderless(ctx, status.Ranges), s.checkLeftovers(ctx, &status))
 }
 
 func (s Strays) checkLeaderless(ctx context.Context, ranges []replica.RangeStatus) error {
@@ -49,9 +49,9 @@ func (s Strays) checkLeaderless(ctx context.Context, ranges []replica.RangeStatu
 	return nil
 }
 
-func (s Strays) checkRemnants(ctx context.Context, status *replica.Status) error {
-	for _, r := range status.Remnants {
-		if err := s.show(ctx, r.Range.Span, remnantPieces); err != nil {
+func (s Strays) checkLeftovers(ctx context.Context, status *replica.Status) error {
+	for _, r := range status.Leftovers {
+		if err := s.show(ctx, r.Range.Span, leftoverPieces); err != nil {
 			return err
 		}
 	}

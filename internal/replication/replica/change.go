@@ -76,8 +76,8 @@ func (h *Host) StartChange(id topology.RangeID, change Change, done func(error))
 		switch r := h.replicas[id]; {
 		case h.stopped:
 			done(h.stoppedRefusal())
-		case recovering && len(recovery.Pieces) > 0 && h.identity.verified && h.remnants.find(id) != nil:
-			h.remnants.find(id).recoverPieces(recovery, done)
+		case recovering && len(recovery.Pieces) > 0 && h.identity.verified && h.leftovers.find(id) != nil:
+			h.leftovers.find(id).recoverPieces(recovery, done)
 		case r != nil && recovering:
 			r.recover(recovery, done)
 		case r == nil || !r.usable():

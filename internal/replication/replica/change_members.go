@@ -74,7 +74,7 @@ func (r *replica) newLearner(node topology.NodeID) (member, *Refusal) {
 	}
 	r.host.liveness.watch(node)
 	p := r.host.liveness.peer(node)
-	if p.suspect || !p.reported || p.seen.epoch == 0 {
+	if p.down || !p.reported || p.seen.epoch == 0 {
 		return member{}, r.refusef(Busy, "node %d does not answer", node)
 	}
 	return member{Replica: topology.Replica{ID: r.state.nextReplica, Node: node, Role: topology.Learner}, epoch: p.seen.epoch}, nil

@@ -204,7 +204,7 @@ func (e *elector) admitPreVote(m *message) bool {
 		p := h.liveness.peer(r.leader)
 		h.liveness.watchKeenly(r.leader, h.now)
 		doubted := h.liveness.silence(p)-h.beat.stalledNow() > min(h.liveness.silenceLimit(p)*2/5, minSilenceTimeout-tickInterval)
-		if !p.suspect && !doubted && !e.leaderIsFar() {
+		if !p.down && !doubted && !e.leaderIsFar() {
 			r.activate()
 			e.checkLeader()
 			return false
@@ -298,8 +298,8 @@ func (r *replica) watchFor(node topology.NodeID) {
 	}
 }
 
-// peerSuspected gives up on a node as leader, and as a follower that takes entries as they come.
-func (h *Host) peerSuspected(node topology.NodeID) {
+// peerDown gives up on a node as leader, and as a follower that takes entries as they come.
+func (h *Host) peerDown(node topology.NodeID) {
 	h.tickQuickly()
 	for _, r := range h.ordered {
 		m := r.state.members.on(node)

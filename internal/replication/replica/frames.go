@@ -150,7 +150,7 @@ func (f *framer) observeSync(p *peer, head *header) bool {
 	p.owed = p.owed || p.unknownRun
 	p.seen, p.unrecorded, p.unknownRun = own, true, false
 	if restarted {
-		f.host.liveness.suspect(p)
+		f.host.liveness.markDown(p)
 		p.timedOut = false
 		f.host.sender.endAllTo(p.node)
 	}

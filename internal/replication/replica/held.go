@@ -81,7 +81,7 @@ func (x *heldMarks) restore(last runID) {
 }
 
 // unprovenKey is no range's id. A mark under it has unproven outlast the process.
-const unprovenKey = FirstRemnantID
+const unprovenKey = FirstLeftoverID
 
 func (x *heldMarks) setUnproven(unproven bool) {
 	if x.unproven = unproven; !unproven {

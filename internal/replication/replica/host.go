@@ -58,17 +58,17 @@ type Host struct {
 	replicas map[topology.RangeID]*replica
 	ordered  []*replica
 
-	clock    hostClock
-	disk     disk
-	held     heldMarks
-	locals   localIndex
-	frames   framer
-	identity diskIdentity
-	liveness liveness
-	sender   snapshotSender
-	receiver snapshotReceiver
-	remnants remnants
-	history  historyTransfer
+	clock     hostClock
+	disk      disk
+	held      heldMarks
+	locals    localIndex
+	frames    framer
+	identity  diskIdentity
+	liveness  liveness
+	sender    snapshotSender
+	receiver  snapshotReceiver
+	leftovers leftovers
+	history   historyTransfer
 	// received is Status.Received.
 	received    uint64
 	bulk        bulkMeter
@@ -113,12 +113,12 @@ func Open(config Config) (*Host, error) {
 	if h.logger == nil {
 		h.logger = slog.New(slog.DiscardHandler)
 	}
-	h.liveness = liveness{node: h.node, now: &h.now, stalledNow: h.beat.stalledNow, onSuspected: h.peerSuspected, onReturned: h.peerReturned}
+	h.liveness = liveness{node: h.node, now: &h.now, stalledNow: h.beat.stalledNow, onDown: h.peerDown, onReturned: h.peerReturned}
 	h.disk = disk{host: h, logs: map[topology.RangeID]*rangeLog{}}
 	h.clock = hostClock{Clock: config.Clock, host: h}
 	h.identity.host, h.locals.host, h.frames.host, h.held.host = h, h, h, h
 	h.sender.host, h.receiver.host, h.history.host = h, h, h
-	h.checkpoints.host, h.trimmer.host, h.shutdown.host, h.remnants.host = h, h, h, h
+	h.checkpoints.host, h.trimmer.host, h.shutdown.host, h.leftovers.host = h, h, h, h
 	h.beat = beat{host: h, period: tickInterval}
 	h.awaited.heardAt = map[topology.NodeID]time.Duration{}
 	h.awaited.shown.Store(new([]topology.NodeID))
@@ -231,7 +231,7 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 func (h *Host) Disconnected(node topology.NodeID) {
 	h.post(func() {
 		if i, known := h.liveness.findPeer(node); known {
-			h.liveness.suspect(h.liveness.peers[i])
+			h.liveness.markDown(h.liveness.peers[i])
 		}
 	})
 }

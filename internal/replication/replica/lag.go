@@ -79,7 +79,7 @@ func (h *Host) isStalled(node topology.NodeID) bool {
 		return h.disk.stalled()
 	}
 	p := h.liveness.peer(node)
-	return p.stalled && !p.suspect
+	return p.stalled && !p.down
 }
 
 func (p *peer) roundTrip() time.Duration { return slices.Min(p.roundTrips[:]) }
@@ -120,7 +120,7 @@ func (l *liveness) slow() bool {
 		return false
 	}
 	for _, p := range l.peers {
-		if !p.suspect && p.lag != 0 && slowerThan(l.lag.current, p.lag) {
+		if !p.down && p.lag != 0 && slowerThan(l.lag.current, p.lag) {
 			return true
 		}
 	}

@@ -16,15 +16,15 @@ const (
 	// writeSilenceTimeout applies while no shared range is being read. Writers can wait, and a
 	// bulk load is when links are most congested.
 	writeSilenceTimeout = 400 * time.Millisecond
-	// falseAlarmWithin is how soon a suspect must return for the alarm to count as false.
+	// falseAlarmWithin is how soon a peer that seems down must return for the alarm to count as false.
 	falseAlarmWithin = 2 * time.Second
 	// missingAfter is how long a peer is suspected before clients may be told that it is gone.
 	missingAfter = 600 * time.Millisecond
 	// Peers that share only idle ranges exchange a frame every idleInterval.
 	idleInterval       = time.Second
 	idleSilenceTimeout = 3500 * time.Millisecond
-	// suspectInterval paces the frames to a suspect.
-	suspectInterval = 100 * time.Millisecond
+	// downInterval paces the frames to a peer that seems down.
+	downInterval = 100 * time.Millisecond
 	// watchInterval paces the frames of a peer that is watched, but not keenly.
 	watchInterval = 100 * time.Millisecond
 	// watchLinger is how long one request to be watched lasts.
@@ -41,8 +41,8 @@ type liveness struct {
 	now *time.Duration
 	// stalledNow returns for how long this node has not run since the last tick.
 	stalledNow func() time.Duration
-	// onSuspected and onReturned report each change of its mind.
-	onSuspected, onReturned func(topology.NodeID)
+	// onDown and onReturned report each change of its mind.
+	onDown, onReturned func(topology.NodeID)
 
 	// peers is sorted by node. It is replaced, never changed in place.
 	peers       []*peer
@@ -85,8 +85,8 @@ type peer struct {
 	heard, reached time.Duration
 	// silent says that this node does not hear the peer, and deaf the reverse.
 	silent, deaf bool
-	suspect      bool
-	suspectedAt  time.Duration
+	down         bool
+	downAt       time.Duration
 	timedOut     bool
 	timeout      time.Duration
 
@@ -132,14 +132,14 @@ func (l *liveness) peer(node topology.NodeID) *peer {
 
 func (l *liveness) shares(p *peer) bool { return *l.now-p.sharedAt <= idleSilenceTimeout }
 
-func (l *liveness) live(node topology.NodeID) bool { return node == l.node || !l.peer(node).suspect }
+func (l *liveness) live(node topology.NodeID) bool { return node == l.node || !l.peer(node).down }
 
 // lacksMajority reports whether most voters have been suspected for longer than a busy node is.
 func (l *liveness) lacksMajority(voters members) bool {
 	return l.anyMissing && !voters.majority(func(m *member) bool { return m.Node == l.node || !l.missing(l.peer(m.Node)) })
 }
 
-func (l *liveness) missing(p *peer) bool { return p.suspect && *l.now-p.suspectedAt >= missingAfter }
+func (l *liveness) missing(p *peer) bool { return p.down && *l.now-p.downAt >= missingAfter }
 
 // watch asks a node for frequent frames, so that its failure shows quickly.
 func (l *liveness) watch(node topology.NodeID) {
@@ -232,7 +232,7 @@ func (l *liveness) hear(p *peer, head *header, echoIsOurs bool) {
 	if head.flags&(flagServing|flagDeaf|flagUnknownRun) == flagServing {
 		l.learnFromSilence(p)
 		p.reached = *l.now
-		l.clearSuspicion(p)
+		l.markUp(p)
 	}
 }
 
@@ -240,25 +240,25 @@ func (l *liveness) hear(p *peer, head *header, echoIsOurs bool) {
 // frames late builds up, so this spares most false alarms, each of which moves all the peer's leadership.
 func (l *liveness) learnFromSilence(p *peer) {
 	silence := l.silence(p) - l.stalledNow()
-	if !p.suspect && *l.now < p.keenUntil && silence <= p.timeout {
+	if !p.down && *l.now < p.keenUntil && silence <= p.timeout {
 		p.timeout = min(max(p.timeout, silence*3/2), maxSilenceTimeout)
 	}
 }
 
-func (l *liveness) suspect(p *peer) {
-	if p.suspect {
+func (l *liveness) markDown(p *peer) {
+	if p.down {
 		return
 	}
-	p.suspect, p.suspectedAt, p.timedOut = true, *l.now, false
-	l.onSuspected(p.node)
+	p.down, p.downAt, p.timedOut = true, *l.now, false
+	l.onDown(p.node)
 }
 
-func (l *liveness) clearSuspicion(p *peer) {
-	if !p.suspect {
+func (l *liveness) markUp(p *peer) {
+	if !p.down {
 		return
 	}
-	p.suspect = false
-	if p.timedOut && *l.now-p.suspectedAt < falseAlarmWithin {
+	p.down = false
+	if p.timedOut && *l.now-p.downAt < falseAlarmWithin {
 		l.falseAlarms++
 		p.timeout = min(p.timeout*3/2, maxSilenceTimeout)
 	}
@@ -271,7 +271,7 @@ func (l *liveness) tick(stalled time.Duration, starting bool) {
 	l.watched, l.roundTrip, l.anyMissing, l.unreached = 0, usualTime{}, false, l.unreached[:0]
 	for _, p := range l.peers {
 		p.heard, p.reached = min(p.heard+stalled, *l.now), min(p.reached+stalled, *l.now)
-		p.watchFrom, p.suspectedAt = min(p.watchFrom+stalled, *l.now), min(p.suspectedAt+stalled, *l.now)
+		p.watchFrom, p.downAt = min(p.watchFrom+stalled, *l.now), min(p.downAt+stalled, *l.now)
 		l.anyMissing = l.anyMissing || l.missing(p)
 		if l.outOfTouch(p) {
 			l.unreached = append(l.unreached, p.node)
@@ -285,14 +285,14 @@ func (l *liveness) tick(stalled time.Duration, starting bool) {
 			return *l.now-since > idleSilenceTimeout || watching && *l.now-max(since, p.watchFrom) > l.silenceLimit(p)
 		}
 		p.silent = p.silent || overdue(p.heard)
-		if !p.suspect && overdue(p.reached) {
-			l.suspect(p)
+		if !p.down && overdue(p.reached) {
+			l.markDown(p)
 			p.timedOut = l.shares(p)
 		}
 		interval := idleInterval
 		switch {
-		case p.suspect && *l.now-p.suspectedAt > falseAlarmWithin && watching:
-			interval = suspectInterval
+		case p.down && *l.now-p.downAt > falseAlarmWithin && watching:
+			interval = downInterval
 		case starting:
 			interval = tickInterval / 2
 		case *l.now < p.neededUntil:

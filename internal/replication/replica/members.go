@@ -91,7 +91,7 @@ func (r *replica) keepsHistory(next members) bool {
 }
 
 func (h *Host) longDown(node topology.NodeID) bool {
-	return !h.liveness.live(node) && h.now-h.liveness.peer(node).suspectedAt > learnerTimeout
+	return !h.liveness.live(node) && h.now-h.liveness.peer(node).downAt > learnerTimeout
 }
 
 // enterJoint promotes one node's member and demotes another's. Either may be 0.

@@ -137,7 +137,7 @@ func (r *replica) recover(c Recover, done func(error)) {
 // recoverPieces commits no entry on its own authority, since the range may live on and count on this node's log.
 func (r *replica) recoverPieces(c Recover, done func(error)) {
 	others := slices.DeleteFunc(slices.Clone(c.Known), func(known *topology.Range) bool { return known.ID == r.id })
-	if !r.isRemnant() {
+	if !r.isLeftover() {
 		r.learnSplitsInto(others)
 		r.applyNow()
 		r.finishJob()
@@ -293,7 +293,7 @@ func (r *replica) restartAsOnlyVoter(c Recover, done func(error)) {
 			r.data.Save(parts[0].State, stored)
 		}
 		h.remove(r)
-		h.remnants.remove(r)
+		h.leftovers.remove(r)
 		for _, each := range revived {
 			h.add(each)
 		}

@@ -233,10 +233,10 @@ func (rcv *snapshotReceiver) install(s *incomingSnapshot) {
 	})
 	h.locals.republish(func() {
 		var data []statemachine.Range
-		h.remnants.clear(s.state.desc.Span)
+		h.leftovers.clear(s.state.desc.Span)
 		for _, old := range replaces {
 			h.remove(old)
-			h.remnants.keepRest(old, &s.state, func() {})
+			h.leftovers.keepRest(old, &s.state, func() {})
 			if (old.id != r.id || old.self != r.self) && MayBeRecoveredSince(old.state.desc, s.state.desc) {
 				old.data.Drop(h.whenStored(func() {}))
 			} else {

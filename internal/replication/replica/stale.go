@@ -20,7 +20,7 @@ const (
 // it may be the last copy. Observe is needed only when none of the replica's old peers can say so.
 func (h *Host) Observe(desc *topology.Range) {
 	h.post(func() {
-		h.remnants.observe(desc)
+		h.leftovers.observe(desc)
 		for _, r := range h.ordered {
 			if r.endedBy(desc) {
 				for _, m := range desc.Replicas {
@@ -57,7 +57,7 @@ func (r *replica) end(newer *state) {
 		r.discard(mergedAway)
 	}
 	if r.condition == dropping {
-		r.host.remnants.keepRest(r, newer, saved)
+		r.host.leftovers.keepRest(r, newer, saved)
 	} else {
 		saved()
 	}
@@ -177,7 +177,7 @@ func (h *Host) handleNews(m *message) {
 	}
 	h.learnLeaps(&news, m.node)
 	h.learnSplits(news.lineage)
-	h.remnants.release(news.desc)
+	h.leftovers.release(news.desc)
 	for _, r := range h.ordered {
 		// One that has a split to apply first will ask again.
 		if r.endedBy(news.desc) && !r.holdsSplit(r.log.commit) && !r.mayBeChosen(&news) {

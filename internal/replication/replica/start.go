@@ -40,8 +40,8 @@ func (h *Host) start(findings wal.Findings, saved []*replica) {
 			"If it was moved whole while the node was stopped, restart with --trust-files")
 	}
 	for _, r := range saved {
-		if r.isRemnant() {
-			h.remnants.add(r)
+		if r.isLeftover() {
+			h.leftovers.add(r)
 		} else {
 			h.add(r)
 		}

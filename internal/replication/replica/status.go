@@ -16,17 +16,17 @@ type Status struct {
 	Ranges []RangeStatus
 	// Arriving describes the replicas whose first state is being saved. They are not among Ranges.
 	Arriving []*topology.Range
-	// Remnants lists what is left of replicas that missed a split. They are Lost, and not among Ranges.
+	// Leftovers lists what is left of replicas that missed a split. They are Lost, and not among Ranges.
 	// Each stays until Observe is given a newer description of its keys, and a replica of that answers.
-	Remnants []RangeStatus
+	Leftovers []RangeStatus
 	// Unverified says that the node has yet to learn whether its disk is up to date, and
 	// Stopped that its replicas have stopped. It then lists none, whatever it holds.
 	Unverified, Stopped bool
 	// Slow says that this node's disk or network is much slower than a peer's.
 	Slow bool
-	// Suspects lists the members of local ranges that do not answer.
-	Suspects []topology.NodeID
-	// Elections counts those that this node has won, and FalseAlarms the suspects
+	// Down lists the members of local ranges that do not answer.
+	Down []topology.NodeID
+	// Elections counts those that this node has won, and FalseAlarms the silent peers
 	// that turned out to be alive.
 	Elections, FalseAlarms uint64
 	// Waits counts the reads that found their stamp not yet closed.
@@ -105,8 +105,8 @@ func (h *Host) Inspect(done func(Status)) {
 		status := Status{Slow: h.liveness.slow(), Elections: h.elections, FalseAlarms: h.liveness.falseAlarms, Waits: h.waits}
 		status.Unverified, status.Stopped, status.Received = !h.identity.verified, h.stopped, h.received
 		for _, p := range h.liveness.peers {
-			if p.suspect && h.liveness.shares(p) {
-				status.Suspects = append(status.Suspects, p.node)
+			if p.down && h.liveness.shares(p) {
+				status.Down = append(status.Down, p.node)
 			}
 		}
 		for _, r := range h.ordered {
@@ -119,9 +119,9 @@ func (h *Host) Inspect(done func(Status)) {
 				status.LogBytes += r.log.bytes
 			}
 		}
-		for _, r := range h.remnants.held {
+		for _, r := range h.leftovers.held {
 			if !h.stopped {
-				status.Remnants = append(status.Remnants, RangeStatus{
+				status.Leftovers = append(status.Leftovers, RangeStatus{
 					Range: r.state.desc, LastIndex: r.state.index, LastTerm: r.state.term, Data: r.data, Complete: r.data.History().Complete(), Lost: true,
 				})
 			}

@@ -55,7 +55,7 @@ func (r *replica) proposeLives() {
 		life := h.life
 		if m.ID != r.self {
 			p := h.liveness.peer(m.Node)
-			if life = p.life; p.suspect || p.seen.epoch != m.epoch {
+			if life = p.life; p.down || p.seen.epoch != m.epoch {
 				continue
 			}
 		}

@@ -107,7 +107,7 @@ func unavailableRanges(status replica.Status) (unavailable []*topology.Range) {
 		for _, member := range r.Range.Replicas {
 			if member.Role.Votes() {
 				voters++
-				if slices.Contains(status.Suspects, member.Node) {
+				if slices.Contains(status.Down, member.Node) {
 					suspects++
 				}
 			}

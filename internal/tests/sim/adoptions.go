@@ -89,7 +89,7 @@ func (r *storedRange) checkAdoptions() {
 		}
 		for _, source := range r.store.server.cluster.backedUp {
 			if at, count := source.adoptedAt[device], named[source.origin]; count > 1 || count == 0 && at != 0 && at < r.last {
-				r.failUnlessRemnant("node %d names %d uploads of file %x for device %d", r.store.server.node.id, count, source.origin, device)
+				r.failUnlessLeftover("node %d names %d uploads of file %x for device %d", r.store.server.node.id, count, source.origin, device)
 			}
 		}
 	}

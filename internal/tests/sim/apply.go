@@ -21,7 +21,7 @@ func (r *storedRange) Apply(stamp topology.Stamp, encoded []byte) []byte {
 		server.failf("node %d applies stamp %d after %d in range %d", server.node.id, stamp, r.last, r.id)
 	}
 	if stamp <= r.read {
-		r.failUnlessRemnant("node %d applies stamp %d in range %d, which it has read at %d", server.node.id, stamp, r.id, r.read)
+		r.failUnlessLeftover("node %d applies stamp %d in range %d, which it has read at %d", server.node.id, stamp, r.id, r.read)
 	}
 	r.last = stamp
 	var result command.Result

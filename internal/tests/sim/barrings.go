@@ -64,7 +64,7 @@ func (r *storedRange) checkBarred() {
 	for at, stamps := range r.store.server.cluster.barredAt {
 		for device, stamp := range stamps {
 			if stamp != 0 && stamp < r.last && !slices.Contains(r.contents[device].barred, int64(at)) && r.span.Contains(deviceKey(device)) {
-				r.failUnlessRemnant("node %d does not bar time %d for device %d", r.store.server.node.id, at, device)
+				r.failUnlessLeftover("node %d does not bar time %d for device %d", r.store.server.node.id, at, device)
 			}
 		}
 	}

@@ -122,7 +122,7 @@ func (r *storedRange) noteStamp(id int, stamp topology.Stamp) (first topology.St
 		}
 	}
 	if op.stamp != 0 && op.stamp != stamp {
-		r.failUnlessRemnant("%v is applied with stamp %d too", op, stamp)
+		r.failUnlessLeftover("%v is applied with stamp %d too", op, stamp)
 		return op.stamp
 	}
 	op.stamp = stamp

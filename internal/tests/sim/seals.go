@@ -116,7 +116,7 @@ func (r *storedRange) checkSegments() {
 	for _, device := range devicesIn(r.span) {
 		for sensor, held := range r.contents[device].sensors {
 			if got, want := c.readingsIn(live, device, sensor), held.recent[:r.contents[device].sealed[sensor]]; !slices.Equal(got, want) {
-				r.failUnlessRemnant("node %d has sealed %d readings of device %d, and its segments have %d", r.store.server.node.id, len(want), device, len(got))
+				r.failUnlessLeftover("node %d has sealed %d readings of device %d, and its segments have %d", r.store.server.node.id, len(want), device, len(got))
 			}
 		}
 	}

@@ -42,8 +42,8 @@ type storedRange struct {
 	contents contents
 	sealed   *sealed.State
 	// Stamps below oldest have been forgotten, and last is the newest applied.
-	oldest, last         topology.Stamp
-	retired, leftRemnant bool
+	oldest, last          topology.Stamp
+	retired, leftLeftover bool
 	// read is the highest stamp that a view has been opened at.
 	read topology.Stamp
 }
@@ -67,11 +67,11 @@ func (r *storedRange) use() {
 	}
 }
 
-// failUnlessRemnant spares a replica that is about to become a remnant. It may lack a write's postponement, and nobody reads it again.
-func (r *storedRange) failUnlessRemnant(format string, args ...any) {
+// failUnlessLeftover spares a replica that is about to become a leftover. It may lack a write's postponement, and nobody reads it again.
+func (r *storedRange) failUnlessLeftover(format string, args ...any) {
 	c := r.store.server.cluster
 	c.after(0, func() {
-		if !r.leftRemnant {
+		if !r.leftLeftover {
 			c.failf(format, args...)
 		}
 	})
@@ -158,7 +158,7 @@ func (r *storedRange) archive(device, sensor, count int) {
 
 func (r *storedRange) Split(parts []statemachine.Part, done func(error)) (children []statemachine.Range) {
 	r.retire()
-	r.leftRemnant = parts[0].ID >= replica.FirstRemnantID
+	r.leftLeftover = parts[0].ID >= replica.FirstLeftoverID
 	var saved []savedRange
 	for _, part := range parts {
 		child := r.store.add(part.ID, part.Span, &r.contents)

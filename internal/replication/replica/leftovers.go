@@ -8,24 +8,24 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// FirstRemnantID is above the id of every range. A remnant draws its own, which only the store and a recovery see.
-const FirstRemnantID topology.RangeID = 1 << 63
+// FirstLeftoverID is above the id of every range. A leftover draws its own, which only the store and a recovery see.
+const FirstLeftoverID topology.RangeID = 1 << 63
 
-// remnants holds what is left of replicas that missed a split, and that one of its pieces has replaced or removed.
-// The rest of their keys may have no other copy, so each stays until a newer replica of it answers. A remnant
+// leftovers holds what is left of replicas that missed a split, and that one of its pieces has replaced or removed.
+// The rest of their keys may have no other copy, so each stays until a newer replica of it answers. A leftover
 // has no Raft group, answers nobody and holds up nothing. Only Recover, with Pieces, makes use of it.
 //
-// Remnants overlap neither each other nor any replica's data.
-type remnants struct {
+// Leftovers overlap neither each other nor any replica's data.
+type leftovers struct {
 	host *Host
 	// held is replaced, never changed in place.
 	held []*replica
 }
 
-func (r *replica) isRemnant() bool { return r.id >= FirstRemnantID }
+func (r *replica) isLeftover() bool { return r.id >= FirstLeftoverID }
 
-// add takes a replica that has a remnant's id, and is in no other list.
-func (rs *remnants) add(r *replica) {
+// add takes a replica that has a leftover's id, and is in no other list.
+func (rs *leftovers) add(r *replica) {
 	if r.damage != nil {
 		r.data.Drop(rs.host.whenStored(func() {}))
 		return
@@ -35,11 +35,11 @@ func (rs *remnants) add(r *replica) {
 	rs.held = append(slices.Clip(rs.held), r)
 }
 
-func (rs *remnants) remove(r *replica) {
+func (rs *leftovers) remove(r *replica) {
 	rs.held = slices.DeleteFunc(slices.Clone(rs.held), func(other *replica) bool { return other == r })
 }
 
-func (rs *remnants) find(id topology.RangeID) *replica {
+func (rs *leftovers) find(id topology.RangeID) *replica {
 	if i := slices.IndexFunc(rs.held, func(r *replica) bool { return r.id == id }); i >= 0 {
 		return rs.held[i]
 	}
@@ -47,14 +47,14 @@ func (rs *remnants) find(id topology.RangeID) *replica {
 }
 
 // keepRest is keepOutside for a replica that gives way to a newer state.
-func (rs *remnants) keepRest(r *replica, newer *state, saved func()) {
-	if r.leavesRemnant(newer.desc.Span) {
+func (rs *leftovers) keepRest(r *replica, newer *state, saved func()) {
+	if r.leavesLeftover(newer.desc.Span) {
 		r.applyWritesBefore(newer.lineage)
 	}
 	rs.keepOutside(r, newer.desc.Span, saved)
 }
 
-func (r *replica) leavesRemnant(span keys.Span) bool {
+func (r *replica) leavesLeftover(span keys.Span) bool {
 	return !span.Covers(r.state.desc.Span) && r.damage == nil && !r.diverged
 }
 
@@ -82,11 +82,11 @@ func (r *replica) applyWritesBefore(splits lineage) {
 	}
 }
 
-// keepOutside makes remnants of a stopped replica's keys outside a span that overlaps it, and leaves it the data of the others,
-// which the caller must drop or replace. Those are saved as a remnant too, so that a crash leaves no replica with a part of its keys.
-func (rs *remnants) keepOutside(r *replica, span keys.Span, saved func()) {
+// keepOutside makes leftovers of a stopped replica's keys outside a span that overlaps it, and leaves it the data of the others,
+// which the caller must drop or replace. Those are saved as a leftover too, so that a crash leaves no replica with a part of its keys.
+func (rs *leftovers) keepOutside(r *replica, span keys.Span, saved func()) {
 	h, own := rs.host, r.state.desc.Span
-	if !r.leavesRemnant(span) {
+	if !r.leavesLeftover(span) {
 		saved()
 		return
 	}
@@ -95,7 +95,7 @@ func (rs *remnants) keepOutside(r *replica, span keys.Span, saved func()) {
 	var parts []statemachine.Part
 	for _, part := range []keys.Span{{Start: own.Start, End: inside.Start}, inside, {Start: inside.End, End: own.End}} {
 		if s, desc := r.state, *r.state.desc; !part.Empty() {
-			desc.ID, desc.Span, desc.ManualStart = FirstRemnantID|topology.RangeID(h.random.Uint64()), part, false
+			desc.ID, desc.Span, desc.ManualStart = FirstLeftoverID|topology.RangeID(h.random.Uint64()), part, false
 			s.desc = &desc
 			states, parts = append(states, s), append(parts, s.part())
 		}
@@ -109,8 +109,8 @@ func (rs *remnants) keepOutside(r *replica, span keys.Span, saved func()) {
 	}
 }
 
-// release deletes what remnants hold of the keys of a replica that is known to exist, unless they are newer.
-func (rs *remnants) release(desc *topology.Range) {
+// release deletes what leftovers hold of the keys of a replica that is known to exist, unless they are newer.
+func (rs *leftovers) release(desc *topology.Range) {
 	for _, r := range rs.held {
 		if overtaker(r.state.desc, []*topology.Range{desc}) != nil {
 			rs.delete(r, desc.Span)
@@ -119,7 +119,7 @@ func (rs *remnants) release(desc *topology.Range) {
 }
 
 // clear makes room for a snapshot.
-func (rs *remnants) clear(span keys.Span) {
+func (rs *leftovers) clear(span keys.Span) {
 	for _, r := range rs.held {
 		if r.state.desc.Span.Overlaps(span) {
 			rs.delete(r, span)
@@ -127,14 +127,14 @@ func (rs *remnants) clear(span keys.Span) {
 	}
 }
 
-func (rs *remnants) delete(r *replica, span keys.Span) {
+func (rs *leftovers) delete(r *replica, span keys.Span) {
 	rs.remove(r)
 	rs.keepOutside(r, span, func() {})
 	r.data.Drop(rs.host.whenStored(func() {}))
 }
 
-// observe asks the members of a range for news, if it has newer keys than a remnant.
-func (rs *remnants) observe(desc *topology.Range) {
+// observe asks the members of a range for news, if it has newer keys than a leftover.
+func (rs *leftovers) observe(desc *topology.Range) {
 	for _, r := range rs.held {
 		if own := r.state.desc; overtaker(own, []*topology.Range{desc}) != nil {
 			for _, m := range desc.Replicas {
