@@ -243,7 +243,8 @@ func (f *jsonFormat) readObject(o *object) {
 	if o.hasStatus {
 		o.keepLoneStatus()
 	}
-	if o.timeKey != "" && o.depth > 1 && o.place == underKey && !slices.ContainsFunc(o.members, func(m member) bool { return m.value.Type != gjson.String || m.role == valueKey }) && !o.hasStatus {
+	if o.timeKey != "" && o.depth > 1 && o.place == underKey && !f.agreesWithArrival(o.nanos) &&
+		!slices.ContainsFunc(o.members, func(m member) bool { return m.value.Type != gjson.String || m.role == valueKey }) && !o.hasStatus {
 		f.suspectTime(strings.TrimPrefix(o.names[sensorName]+"."+o.timeKey, ".")) // It measures nothing, so it may be a header.
 	}
 	for i := range o.members {

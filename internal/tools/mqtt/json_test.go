@@ -98,6 +98,21 @@ func TestAMessagesTimeIsItsOwnOrItIsSetAside(t *testing.T) {
 	}...)
 }
 
+func TestATimeThatAgreesWithTheArrivalPutsNothingInDoubt(t *testing.T) {
+	expectDecoded(t, Keys{}, "p/l/d", [][]string{
+		{`{"a": 1, "last_seen": "2024-03-13T11:59:58Z"}`, "a=1 now; last_seen='2024-03-13T11:59:58Z' now"},
+		{`{"a": 1, "last_seen": "2024-03-13T13:00:02+01:00"}`, "a=1 now; last_seen='2024-03-13T13:00:02+01:00' now"},
+		{`{"a": 1, "last_seen": 1710331199000}`, "a=1 now; last_seen=1.710331199e+12 now"},
+		{`{"a": 1, "e": {"total": 2, "minute_ts": 1710331140}}`, "e.total=2 now; e.minute_ts=1.71033114e+09 now; a=1 now"},
+		{`{"meta": {"ts": 1710331199, "n": 5}, "a": 1}`, "meta.n=5 +7199; a=1 now"},
+		{`{"info": {"ts": 1710331199}, "a": 1}`, "a=1 now"},
+		{`{"a": 1, "when": 1710331170}`, "a=1 now time!; when=1.71033117e+09 now time!"},
+		{`{"a": 1, "when": 1710331260}`, "a=1 now time!; when=1.71033126e+09 now time!"},
+		{`{"a": 1, "minute_ts": 1710331080}`, "a=1 now time!; minute_ts=1.71033108e+09 now time!"},
+		{`{"a": 1, "when": @, "sent": 1710331199}`, "a=1 now time!; when=1.710324e+09 now time!; sent=1.710331199e+09 now time!"},
+	}...)
+}
+
 func TestValuesThatAKeyTellsApartAreNotOneSensor(t *testing.T) {
 	expectDecoded(t, Keys{}, "p/l/d", [][]string{
 		{`[{"TagName": "a", "Value": 1, "ts": @}, {"metric": "b", "reading": 2, "ts": @}]`, "a=1; b=2"},

@@ -73,7 +73,7 @@ func (f *jsonFormat) readEnvelope(o *object, envelope *member) {
 	envelope.value.ForEach(func(key, value gjson.Result) bool {
 		m, flat := member{key: key.Str, word: f.wordOf(key.Str), value: value}, object{}
 		switch path := envelope.key + "." + m.key; {
-		case m.word.role == timeKey && !envelope.word.namesSource && looksLikeTime(&m, f.m.arrived):
+		case m.word.role == timeKey && !envelope.word.namesSource && f.mayGiveOtherTime(&m):
 			f.suspectTime(path)
 		case m.word.role == ignoredKey || value.Num != math.Trunc(value.Num):
 		case (flat.mayIdentify(&m) || areLabels && value.Type == gjson.String && !m.word.isLoose) && !f.wordOf(path).isSensor:

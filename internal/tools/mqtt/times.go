@@ -137,12 +137,28 @@ func joinSeconds(parts gjson.Result) gjson.Result {
 // lookForTime is given the fields that get the time of arrival.
 func (f *jsonFormat) lookForTime(fields []member) {
 	for i := range fields {
-		if field := &fields[i]; field.role != valueKey && !field.word.isSensor && !field.isLabel && looksLikeTime(field, f.m.arrived) {
+		if field := &fields[i]; field.role != valueKey && !field.word.isSensor && !field.isLabel && f.mayGiveOtherTime(field) {
 			f.mayBeTime = field.key
 		} else {
 			f.untimed++
 		}
 	}
+}
+
+// mayGiveOtherTime reports whether a value looks like a time, and not like that of the arrival.
+func (f *jsonFormat) mayGiveOtherTime(m *member) bool {
+	if !looksLikeTime(m, f.m.arrived) {
+		return false
+	}
+	nanos, err := f.readTime(new(localClock), m.value)
+	return err != nil || !f.agreesWithArrival(nanos)
+}
+
+// agreesWithArrival allows for the way and for the sender's clock. A whole minute stands for all of that minute.
+func (f *jsonFormat) agreesWithArrival(nanos int64) bool {
+	const slack = 15 * time.Second
+	age := time.Duration(f.m.arrived - nanos)
+	return age.Abs() <= slack || nanos%int64(time.Minute) == 0 && age > 0 && age <= time.Minute+slack
 }
 
 // looksLikeTime takes a number for one if it is a Unix time of the last year. Under a key that hints at a time, any past one is.
