@@ -1,15 +1,20 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/tools/client"
+	"shoal/internal/values/catalog"
 )
 
 func isGrant(d client.Definition) bool {
@@ -29,11 +34,22 @@ func (m *Manifest) presentGrants(cluster []client.Definition) []client.Definitio
 }
 
 // restoreSettings leaves out the grants of accounts that the cluster lacks. A table that is restored over its namesake
-// keeps the grants of that, so that none comes back after it was revoked. It returns what the cluster's version cannot store.
+// keeps the grants of that, so that none comes back after it was revoked. It returns what the cluster's version cannot store,
+// and the grants that may be a namesake's.
 func (s *schemaMaker) restoreSettings(ctx context.Context, connection *pgx.Conn) (omitted []error, _ error) {
 	for _, d := range s.manifest.Definitions {
 		if d.Kind != client.Setting || d.Name == oldRetention || s.isPartial && isGrant(d) && hasTable(s.found, grantedRelation(d)) {
 			continue
+		}
+		if s.isPartial && isGrant(d) {
+			if isSame, err := s.manifest.hasSameGrantee(ctx, connection, d); errors.Is(err, errUnknownGrantee) {
+				omitted = append(omitted, fmt.Errorf("%s: %w", d.Statement, err))
+				continue
+			} else if err != nil {
+				return nil, fmt.Errorf("%s: %w", d.Name, err)
+			} else if !isSame {
+				continue
+			}
 		}
 		_, err := connection.Exec(ctx, d.Statement)
 		switch code := client.Code(err); {
@@ -45,4 +61,46 @@ func (s *schemaMaker) restoreSettings(ctx context.Context, connection *pgx.Conn)
 		}
 	}
 	return omitted, nil
+}
+
+// accounts is what shoal.export_accounts() returns.
+type accounts struct {
+	Users  map[string]*catalog.User
+	Tokens map[string]*catalog.Token
+}
+
+var errUnknownGrantee = errors.New("the backup does not show that the cluster's account of that name is the same one")
+
+// hasSameGrantee reports whether a grant is for PUBLIC, or for the very account that the backup's cluster had.
+// A secret shows that anywhere, since each is random or salted. A user's id shows it only in the same cluster.
+func (m *Manifest) hasSameGrantee(ctx context.Context, connection *pgx.Conn, grant client.Definition) (bool, error) {
+	parsed, err := pg.Parse(grant.Statement)
+	if err != nil {
+		return false, err
+	}
+	var name string
+	for _, grantee := range parsed.Stmts[0].Stmt.GetGrantStmt().GetGrantees() {
+		name = grantee.GetRoleSpec().GetRolename()
+	}
+	if name == "" {
+		return true, nil
+	}
+	var cluster, present string
+	if err := connection.QueryRow(ctx, "SELECT cluster_id, shoal.export_accounts() FROM shoal.cluster").Scan(&cluster, &present); err != nil {
+		return false, err
+	}
+	var then, now accounts
+	if err := cmp.Or(json.Unmarshal([]byte(cmp.Or(m.Accounts, "{}")), &then), json.Unmarshal([]byte(present), &now)); err != nil {
+		return false, err
+	}
+	user, oldUser, token, oldToken := now.Users[name], then.Users[name], now.Tokens[name], then.Tokens[name]
+	isSameUser := user != nil && oldUser != nil && (user.Verifier != "" && user.Verifier == oldUser.Verifier || cluster == m.Cluster && user.ID == oldUser.ID)
+	isSameToken := token != nil && oldToken != nil && token.Hash == oldToken.Hash
+	switch {
+	case (user == nil || isSameUser) && (token == nil || isSameToken):
+		return isSameUser || isSameToken, nil
+	case m.Accounts == "" || cluster != m.Cluster:
+		return false, errUnknownGrantee
+	}
+	return false, nil
 }

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"strings"
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
@@ -10,6 +11,28 @@ import (
 )
 
 const allGrants = "SELECT coalesce(string_agg(table_name || ' ' || grantee, ', ' ORDER BY table_name, grantee), '') FROM information_schema.table_privileges"
+
+func TestADroppedTablesGrantsGoToNoLaterAccountOfTheSameName(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection := c.Connect(0)
+	mustRun(t, connection, "CREATE TABLE notes (n int)", "CREATE USER ann PASSWORD 'a'", "CREATE USER bob PASSWORD 'b'",
+		"SELECT shoal.create_token('gate', 'read')", "SELECT shoal.create_token('wall', 'read')", "GRANT SELECT ON notes TO ann, bob, gate, wall")
+	dir := backUp(t, c)
+	mustRun(t, connection, "DROP TABLE notes", "DROP USER ann", "CREATE USER ann PASSWORD 'a'", "ALTER USER bob PASSWORD 'other'",
+		"SELECT shoal.drop_token('gate')", "SELECT shoal.create_token('gate', 'read')")
+	mustRestore(t, c, dir, "notes")
+	if got := valueOf(t, connection, allGrants); got != "notes bob, notes wall" {
+		t.Errorf("the grants are %s", got)
+	}
+	// Another cluster may have given a stranger the same id.
+	to := nodetest.Start(t, 1)
+	mustRun(t, to.Connect(0), "CREATE TABLE other (n int)", "CREATE USER ann PASSWORD 'a'")
+	_, err := backup.Restore(t.Context(), client.Target{to.SQLURL(0)}, dir, backup.Options{Tables: []string{"notes"}})
+	if got := valueOf(t, to.Connect(0), allGrants); got != "" || err == nil || !strings.Contains(err.Error(), "TO ann") {
+		t.Errorf("in another cluster, the grants are %q: %v", got, err)
+	}
+}
 
 func TestARestoreBringsBackNoRevokedGrantAndNoneOfAMissingUser(t *testing.T) {
 	t.Parallel()

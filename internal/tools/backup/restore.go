@@ -54,7 +54,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 		if manifest.Withheld, err = restoreRetentions(ctx, connection, manifest); err != nil {
 			return err
 		}
-		if manifest.Accounts != "" && !options.NoUsers {
+		if manifest.Accounts != "" && !options.NoUsers && !isPartial {
 			if err := connection.QueryRow(ctx, "SELECT shoal.import_accounts($1)", manifest.Accounts).Scan(&manifest.KeptAccounts); client.IsRefusal(err) {
 				omitted = append(omitted, fmt.Errorf("the users and tokens: %w", err))
 			} else if err != nil {

@@ -50,7 +50,6 @@ func (m *Manifest) narrow(tables []string) error {
 			return fmt.Errorf("the backup has no table %q; give --table once for each, by its exact name with no schema", table)
 		}
 	}
-	m.Accounts = ""
 	m.Parts = slices.DeleteFunc(m.Parts, func(part Part) bool { return !slices.Contains(members, part.Table) })
 	m.Definitions = slices.DeleteFunc(m.Definitions, func(d client.Definition) bool {
 		return !slices.ContainsFunc(members, func(table string) bool { return belongsTo(d, table) })
