@@ -17,11 +17,14 @@ import (
 	"shoal/internal/values/sqlstate"
 )
 
-// bucketOf returns the name of a post's bucket or database.
+// bucketOf returns the name of a post's bucket, or of its database and retention policy, as InfluxDB 2 joins them.
 func bucketOf(r *http.Request, query url.Values) string {
 	name := cmp.Or(query.Get("bucket"), query.Get("db"))
 	if isInflux1(r) {
 		name = cmp.Or(query.Get("db"), name)
+	}
+	if policy := query.Get("rp"); policy != "" && name != "" && name == query.Get("db") {
+		name += "/" + policy
 	}
 	return catalog.BucketName(name)
 }

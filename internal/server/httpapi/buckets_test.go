@@ -48,6 +48,15 @@ func TestPostsToASecondBucketWaitForAnAdmin(t *testing.T) {
 	expectPosts(t, cluster, 204, "/write?db=live")
 }
 
+func TestARetentionPolicyIsPartOfABucketsName(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	expectPosts(t, cluster, 204, "/write?db=live&rp=default", "/write?db=live", "/write?db=live&rp=", "/write?db=live&rp=autogen", "/api/v2/write?bucket=live/default")
+	others := []string{"/write?db=live&rp=test", "/api/v2/write?bucket=live/test"}
+	expectPosts(t, cluster, 503, others...)
+	queryText(t, cluster.Connect(0), "ALTER SYSTEM SET shoal.buckets = 'live, live/test'")
+	expectPosts(t, cluster, 204, others...)
+}
+
 func TestOfFirstNamesOnSeveralNodesOnlyOneIsTaken(t *testing.T) {
 	const nodes, posts = 3, 12
 	cluster := nodetest.Start(t, nodes)

@@ -36,7 +36,7 @@ func (c *Catalog) TakesDatabase(name string) bool { return c.lists(c.Settings.Da
 // of InfluxDB 1, which clients of version 2 may add.
 func BucketName(sent string) string {
 	line := strings.Map(func(letter rune) rune { return max(letter, ' ') }, sent)
-	return strings.TrimSpace(strings.TrimRight(strings.TrimSuffix(line, "/autogen"), "/"))
+	return strings.TrimSpace(strings.TrimRight(strings.TrimSuffix(strings.TrimSuffix(line, "/autogen"), "/default"), "/"))
 }
 
 // TakesBucket reports whether a post may have a name, which may be empty.
