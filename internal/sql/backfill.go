@@ -99,7 +99,7 @@ func (x *execution) MoveRejected(name, condition string) (int64, error) {
 	x.session.recent = sharedSnapshot{}
 	columns := plan.Map(rejected.Columns[:catalog.ReasonColumn], func(c catalog.Column) string { return pgcatalog.QuoteIdentifier(c.Name) })
 	isOwn := fmt.Sprintf("coalesce(%s, '') NOT LIKE '%s%%'", pgcatalog.QuoteIdentifier(rejected.Columns[catalog.ReasonColumn].Name), backend.RejectedStray)
-	query := fmt.Sprintf("SELECT %s FROM %s WHERE %s AND (%s\n)", strings.Join(columns, ", "), pgcatalog.QuoteIdentifier(rejected.Name), isOwn, condition)
+	query := fmt.Sprintf("SELECT %s FROM public.%s WHERE %s AND (%s\n)", strings.Join(columns, ", "), pgcatalog.QuoteIdentifier(rejected.Name), isOwn, condition)
 	moved, left, err := x.newLoader(table, load.Config{}).Move(load.Rejected{
 		Each: func(inKeyOrder bool, take func([]types.Value) error) error {
 			return x.runNested(query, inKeyOrder, take)

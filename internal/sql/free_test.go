@@ -6,6 +6,18 @@ import (
 	"shoal/internal/server/node/nodetest"
 )
 
+func TestFreeingAndBackfillingFollowTheSearchPath(t *testing.T) {
+	runKeptSteps(t, nodetest.Start(t, 1).Connect(0), []keptStep{
+		{"ALTER TABLE readings SET (retention = '3 days')", "", ""},
+		{"SET search_path = shoal", "", ""},
+		{"SELECT shoal.free_expired('readings')", "", "does not exist"},
+		{"SELECT shoal.backfill('readings', 'late')", "", "does not exist"},
+		{"SELECT count(shoal.free_expired('public.readings'))", "", "1"},
+		{"ALTER TABLE public.readings SET (backfill = on)", "", ""},
+		{"SELECT shoal.backfill('public.readings', 'true')", "", "0"},
+	})
+}
+
 func TestNothingIsFreedByARetentionThatTheTransactionHasReplaced(t *testing.T) {
 	const free = "SELECT count(shoal.free_expired('readings'))"
 	runKeptSteps(t, nodetest.Start(t, 1).Connect(0), []keptStep{

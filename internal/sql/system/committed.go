@@ -20,6 +20,14 @@ func findStored(c *catalog.Catalog, written string) *catalog.Table {
 	return cmp.Or(frozen, pgcatalog.FindTable(c, written))
 }
 
+// checkReached refuses a name, written as in SQL, that the search_path does not lead to.
+func checkReached(s Session, written string) error {
+	if s.SearchPath().Reaches(written) {
+		return nil
+	}
+	return sqlstate.Errorf(pgerrcode.UndefinedTable, "relation %q does not exist", written)
+}
+
 // keeping is how long a table keeps its data.
 type keeping struct {
 	period time.Duration

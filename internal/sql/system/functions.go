@@ -151,7 +151,7 @@ func drain(s Session, args []types.Value) (types.Value, error) {
 }
 
 func backfill(s Session, args []types.Value) (types.Value, error) {
-	if err := checkCommitted(s, "backfill", args[0].Text()); err != nil {
+	if err := cmp.Or(checkReached(s, args[0].Text()), checkCommitted(s, "backfill", args[0].Text())); err != nil {
 		return types.Null(), err
 	}
 	moved, err := s.MoveRejected(args[0].Text(), args[1].Text())

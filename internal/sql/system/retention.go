@@ -16,7 +16,7 @@ import (
 // delete them. It returns the table's new freed cutoff.
 func freeExpired(s Session, args []types.Value) (types.Value, error) {
 	name, freed := args[0].Text(), catalog.NoCutoff
-	if err := cmp.Or(checkCommitted(s, "free_expired", name), s.CheckWritable("shoal.free_expired")); err != nil {
+	if err := cmp.Or(checkReached(s, name), checkCommitted(s, "free_expired", name), s.CheckWritable("shoal.free_expired")); err != nil {
 		return types.Null(), err
 	}
 	now, err := s.SafeNow()

@@ -99,8 +99,8 @@ func runPolicy(s Session, function, relation string, args map[string]string) err
 	if err := s.CheckCurrent(function); err != nil {
 		return err
 	}
-	if !s.SearchPath().Reaches(relation) {
-		return sqlstate.Errorf(pgerrcode.UndefinedTable, "relation %q does not exist", relation)
+	if err := checkReached(s, relation); err != nil {
+		return err
 	}
 	table, err := FindRollup(s.Catalog(), relation)
 	if !strings.HasSuffix(function, "_retention_policy") {
