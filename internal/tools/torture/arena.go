@@ -46,6 +46,7 @@ type arena struct {
 	majorityKept atomic.Bool
 	// flooded lasts while the cluster gets more than it can do, and may refuse late.
 	flooded faults.Spell
+	reboots rebootLog
 	// retention is the cluster's, or 0 if nothing expires.
 	retention time.Duration
 	archive   archive

@@ -5,15 +5,62 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"shoal/internal/tools/torture/runner"
 )
 
+// rebootMargin widens a reboot by how far ahead a range closes stamps, and how long a write can be in flight.
+const rebootMargin = 2 * time.Second
+
+// rebootLog knows when each machine has rebooted. Any goroutine may use it.
+type rebootLog struct {
+	mutex sync.Mutex
+	spans []rebootSpan
+}
+
+// rebootSpan lasts from a power cut until its node serves again. until is zero meanwhile.
+type rebootSpan struct {
+	node        int
+	from, until time.Time
+}
+
+func (r *rebootLog) begin(node int, at time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.spans = append(r.spans, rebootSpan{node: node, from: at})
+}
+
+// end ends all that are under way.
+func (r *rebootLog) end(at time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for i := range r.spans {
+		if r.spans[i].until.IsZero() {
+			r.spans[i].until = at
+		}
+	}
+}
+
+// twoAround reports whether two machines were rebooting at about one moment. The second promise lets a snapshot of that moment end.
+func (r *rebootLog) twoAround(moment time.Time) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	nodes := map[int]bool{}
+	for _, s := range r.spans {
+		if moment.After(s.from.Add(-rebootMargin)) && (s.until.IsZero() || moment.Before(s.until.Add(rebootMargin))) {
+			nodes[s.node] = true
+		}
+	}
+	return len(nodes) >= 2
+}
+
 // powerOff is kill for machines that also lose their shared memory.
 func powerOff(nodes ...*node) {
 	for _, n := range nodes {
 		n.FindMemory()
+		n.arena.reboots.begin(n.index, time.Now())
 	}
 	kill(nodes...)
 	for _, n := range nodes {
@@ -35,6 +82,7 @@ func (l *lap) reboot(ctx context.Context) error {
 		if err := n.awaitReady(ctx, recoveryTime); err != nil {
 			return fmt.Errorf("%v was not ready after its reboot: %w", n, err)
 		}
+		l.reboots.end(time.Now())
 	}
 	order := l.random.Perm(len(l.nodes))
 	first, second, third := l.nodes[order[0]], l.nodes[order[1]], l.nodes[order[2]]
@@ -45,10 +93,13 @@ func (l *lap) reboot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	l.reboots.end(time.Now())
 	l.logf("power off all, and start %v and %v", first, second)
 	powerOff(l.nodes...)
 	all(first.start, second.start)()
-	return l.vouchAsTold(ctx, first, second, third)
+	err = l.vouchAsTold(ctx, first, second, third)
+	l.reboots.end(time.Now())
+	return err
 }
 
 func (l *lap) vouchAsTold(ctx context.Context, first, second, missing *node) error {
