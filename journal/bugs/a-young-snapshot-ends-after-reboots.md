@@ -27,4 +27,6 @@ To hold the clock below `s` keeps readers going, but lets one range's disks stop
 **What would narrow it.** A mark that passes a write could count only once all three voters hold it. Any one voter that has not rebooted would then know enough. But while a voter is down or paused, readers would wait for every slow sync,
 unless the log first excused that voter. That is a new kind of entry in the part that is hardest to get right, and it does nothing when all three reboot. It was not built.
 
+Reboots in turn can meet it too: a node is `/ready` before the clock has passed the marks that it may have forgotten, which takes half a second. Waiting for that was not tried.
+
 **Test.** `TestAYoungSnapshotOutlastsRebootsWithAWriteInFlight`, which is expected to fail.
