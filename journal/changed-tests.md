@@ -791,3 +791,14 @@ A model that wrote none of these changes read them against `9f7c1dcd`. It tighte
 | Tests of segments, trends and restores, with format 2 | As strict or stricter. `TestTrendsComeBack` and `durability` draw other numbers from the same seeds. Format 1 is now written only in a share of the random tests |
 
 Of the 2,226 names of tests in 0.5.0, 78 are gone. Each was renamed, or went with a mechanism and is covered above, by name or by file. The script found the same numbers and comparisons in all that only took the new words for read replicas, queues, caps, costly work and merge locks.
+
+## A lost snapshot among reboots, and the two tightened tests
+
+A model that wrote none of these changes read `45e26517` and `afe86b63` against `9f7c1dcd`. It ran only `TestOnlyTwoRebootsAtASnapshotsMomentExcuseItsEnd`, which passed, and did not repeat the failure in CI.
+
+| Test | Verdict |
+| --- | --- |
+| `shoal torture`'s `judgeSnapshot`, in `reboots` | The old judge was wrong here. Node 2 lost power 0.25 s after node 1 had started from a reboot, and a snapshot of 97 ms got `72000`. The second promise and the known issues allow that, and did at `9f7c1dcd`. The new one excuses only a snapshot that began within 2 s of the reboots of two different machines, each counted until service is back. That follows the promise, with two allowances: **it does not check that a leader was lost**, and 2 s is its own reading of "about that moment", which covers much of a quick round of reboots. Answers are judged as before. The product still loses such a snapshot |
+| The same, in every other scenario | Unchanged. Only `powerOff` records a reboot, and only `reboots`, which is new, calls it. The `mix` harness has its own judge, which this did not touch |
+| `recovery` `TestACopyThatMissedASplitBringsBackThePiecesThatAreGone` | Rightly tightened. It vouches only if node 1, just before its power cut, still sees a lost node in the meta range or among the keepers. **Still weaker than at `9f7c1dcd`**, which never vouched, and a stale view can excuse a needless wait |
+| `sim` `TestStarvedNodesAreNotTakenForAMissingMajority` | Rightly tightened. With starved voters or all nodes, the first seed must give a `53000`, as at `9f7c1dcd`. The counts add up, so that binds no later seed. **With starved hubs it is still weaker:** one seed of six is enough. `58000` is forbidden in all six |
