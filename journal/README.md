@@ -162,6 +162,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Keeping history on its range's voters](history-on-voters.md)
 - [Each bug that was fixed after `8c18952`](bugs), and [what the fixes cost](cost-of-the-fixes.md)
 - [Known bugs, and the test for each](known-bugs.md)
+- [The independent check of 0.6.0](independent-check-0.6.0.md)
 - [A check of MQTT and upgrades](independent-check-mqtt-and-upgrades.md), and [two fixes that 0.5.0 left unmerged](unmerged-fixes.md)
 - [Fault tests that were changed](changed-tests.md)
 - [Reading the code against what it relies on](library-review.md)

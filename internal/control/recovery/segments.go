@@ -14,7 +14,6 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/segments"
 	"shoal/internal/network/transport"
-	"shoal/internal/storage/command"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/catalog"
@@ -117,24 +116,6 @@ func (s service) leaveArchive(ctx context.Context, done *Plan) error {
 		}
 	}
 	return err
-}
-
-// addedBy returns the entries that some commands of a range may add. One that cannot be decoded adds none.
-func addedBy(commands [][]byte) (entries []sealed.Entry) {
-	for _, encoded := range commands {
-		switch kind, _ := command.KindOf(encoded); kind {
-		case command.Seal, command.Replace, command.Flatten, command.Archive:
-			if c, err := command.DecodeSealing(encoded); err == nil {
-				entries = append(entries, c.Added...)
-			}
-		case command.Adopt:
-			if c, err := command.DecodeAdoption(encoded); err == nil {
-				entries = append(entries, c.Entries...)
-			}
-		default:
-		}
-	}
-	return entries
 }
 
 // needed returns the entries of the newest copy of each range.

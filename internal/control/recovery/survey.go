@@ -140,7 +140,7 @@ func (s service) readLogs(ctx context.Context, ranges []replica.RangeStatus, hel
 		if err == nil && r.Range.ID == topology.MetaRange {
 			held.Registered, err = meta.Registered(unapplied.Writes)
 		} else {
-			held.Named[r.Range.ID] = addedBy(unapplied.Writes)
+			held.Named[r.Range.ID] = segments.AddedBy(unapplied.Writes)
 		}
 		if err != nil {
 			return err

@@ -122,7 +122,9 @@ func (en *env) entriesOfOtherHistories(ctx context.Context) (entries []sealed.En
 	status, _ := en.replicas.Host.Status(context.WithoutCancel(ctx)) // A host that has stopped lists none.
 	for _, r := range status.Ranges {
 		if slices.Contains(r.Diverged, en.config.Node) || r.Leader == 0 && !en.stopped.Load() {
-			entries = append(entries, LiveEntries(r.Data)...)
+			// A crash can lose the record that a seal was committed. The log is read first, so that none is missed as it is applied.
+			unapplied, _ := en.replicas.Host.Unapplied(context.WithoutCancel(ctx), r.Range.ID)
+			entries = slices.Concat(entries, AddedBy(unapplied.Writes), LiveEntries(r.Data))
 		}
 	}
 	return entries

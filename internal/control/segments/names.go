@@ -8,6 +8,7 @@ import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/deadline"
 	"shoal/internal/storage"
+	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/system/wait"
@@ -27,6 +28,24 @@ func entriesOf(data any) []sealed.Entry {
 // LiveEntries returns those of a replica's data that are not retired.
 func LiveEntries(data any) []sealed.Entry {
 	return slices.DeleteFunc(slices.Clone(entriesOf(data)), func(e sealed.Entry) bool { return e.Retired != 0 })
+}
+
+// AddedBy returns the entries that some commands of a range may add. One that cannot be decoded adds none.
+func AddedBy(commands [][]byte) (entries []sealed.Entry) {
+	for _, encoded := range commands {
+		switch kind, _ := command.KindOf(encoded); kind {
+		case command.Seal, command.Replace, command.Flatten, command.Archive:
+			if c, err := command.DecodeSealing(encoded); err == nil {
+				entries = append(entries, c.Added...)
+			}
+		case command.Adopt:
+			if c, err := command.DecodeAdoption(encoded); err == nil {
+				entries = append(entries, c.Entries...)
+			}
+		default:
+		}
+	}
+	return entries
 }
 
 // naming is a replica's word on the segments that its range needs.
