@@ -165,6 +165,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [The independent check of 0.6.0](independent-check-0.6.0.md)
 - [A check of MQTT and upgrades](independent-check-mqtt-and-upgrades.md), and [two fixes that 0.5.0 left unmerged](unmerged-fixes.md)
 - [Fault tests that were changed](changed-tests.md)
+- [Faults under full load, and one slow run that is not explained](faults-under-the-rule.md)
 - [Reading the code against what it relies on](library-review.md)
 - [Other systems' tests as a source of wrong answers](peer-queries.md)
 - [Trying what a newcomer meets](review-newcomer.md)
