@@ -134,7 +134,8 @@ func TestALineStaysExactThroughFoldsBacklogsAndOldStamps(t *testing.T) {
 	if mostBytes < 256<<10 {
 		t.Errorf("the line took %d bytes at most, so it had no timeline", mostBytes)
 	}
-	for range 70 {
+	// A page lasts 64 sweeps, and only every eighth looks at it. The store's own timer sweeps too, so any may be the eighth.
+	for range 64 + 8 {
 		l.store.sweep()
 	}
 	if bytes := l.store.caches.Indexes.Bytes(); bytes != 0 {
