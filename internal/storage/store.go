@@ -85,7 +85,7 @@ type Options struct {
 }
 
 // rowCacheBytes bounds the rows that a node keeps ready for queries.
-const rowCacheBytes = 256 << 20
+func rowCacheBytes(budget *memory.Budget) int64 { return max(budget.Share(25, 1<<40), 256<<20) }
 
 // Decoded corrections may take correctionsPercent of the node's memory, up to maxCorrectionsBytes. Those of
 // one group's table that would take over one in correctionsShare of that are decoded a sensor at a time.
@@ -134,7 +134,7 @@ func Open(options Options) (*Store, error) {
 	s := &Store{options: options, closing: make(chan struct{}), maxUnsaved: options.Memory.Share(unsavedPercent, maxUnsavedBytes)}
 	s.flattenings.end.Store(new(flatteningLink))
 	s.appenders.New = func() any { return &appender{archiver: legacy.Archiver{Store: &s.old}} }
-	options.Memory.AddCache(&s.rowCache, rowCacheBytes)
+	options.Memory.AddCache(&s.rowCache, rowCacheBytes(options.Memory))
 	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(options.Memory))
 	options.Memory.AddCache(&s.caches.Indexes, seriesCacheBytes(options.Memory))
 	// Every window that starts in a segment needs its table of chunks, which is 3.5 MB for a line's day.
