@@ -50,6 +50,7 @@ type Run struct {
 	// Seconds is the number of whole seconds measured.
 	Seconds int  `json:"duration_s"`
 	Faults  bool `json:"faults"`
+	Pool    bool `json:"pool"`
 	Nodes   int  `json:"nodes"`
 	Clients int  `json:"clients"`
 	Sensors int  `json:"sensors"`
