@@ -139,6 +139,9 @@ func New(config Config) *Router {
 		ServeInline: func(ctx context.Context, asked *protocol.Query, pieces []protocol.Piece, use func(*protocol.ReadReply) error) error {
 			return r.server.ServeInline(ctx, asked, pieces, use)
 		},
+		ServeOwn: func(ctx context.Context, asked *protocol.Query, pieces []protocol.Piece, runner scan.Runner) (time.Duration, bool) {
+			return r.server.ServeOwn(ctx, asked, pieces, runner)
+		},
 	})
 	r.Asker = ask.New(ask.Config{
 		View: r.view, Gatherer: r.gatherer, Clock: config.Clock, Catalogs: config.Catalogs, Scheduler: config.Scheduler, Admission: r.admission, CheckMember: config.CheckMember,

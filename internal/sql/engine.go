@@ -25,6 +25,7 @@ import (
 	"shoal/internal/sql/audit"
 	"shoal/internal/sql/commit"
 	"shoal/internal/sql/define"
+	"shoal/internal/sql/exec"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/sequence"
 	"shoal/internal/sql/settings"
@@ -43,6 +44,8 @@ type Config struct {
 	Writer backend.Writer
 	Schema backend.Schema
 	Admin  backend.Admin
+	// Executor, if set, is that of the node's own copies. Reader then takes a backend.OwnRead.
+	Executor *exec.Executor
 	// Guesser, if set, lets queries start before they have a snapshot.
 	Guesser backend.Guesser
 	// AwaitTurn may be nil.

@@ -101,7 +101,7 @@ func (x *execution) queryStored(p *program, args []types.Value, emit func([][]ty
 
 // storedEnv returns an Env that is valid until the next is made.
 func (x *execution) storedEnv(args []types.Value) *exec.Env {
-	x.runEnv = exec.Env{Functions: &x.env, Reader: x.config().Reader, Snapshot: x.snapshot, Plants: x.plants, Only: x.only, Params: args, Memory: &x.session.entry.Memory}
+	x.runEnv = exec.Env{Functions: &x.env, Reader: x.config().Reader, Executor: x.config().Executor, Snapshot: x.snapshot, Plants: x.plants, Only: x.only, Params: args, Memory: &x.session.entry.Memory}
 	if x.inKeyOrder {
 		x.runEnv.Reader = orderedReader{x.runEnv.Reader}
 	}

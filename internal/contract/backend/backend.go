@@ -8,6 +8,7 @@ import (
 	"iter"
 	"time"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -78,6 +79,10 @@ type Read struct {
 	// Fragment and Args go to scan.Executor. Fragment is the same for every run of
 	// a plan.
 	Fragment, Args []byte
+	// Hash, unless it is 0, stands for Fragment where reads are told apart by their cost.
+	Hash uint32
+	// Own, if set, takes the place of Args.
+	Own OwnRead
 	// Ordered asks for results in key order, with few in flight, so that a large
 	// answer streams.
 	Ordered bool
@@ -87,6 +92,14 @@ type Read struct {
 	Frozen []catalog.Buckets
 	// Window is how far back from the snapshot it reads, or 0 if it has no bound.
 	Window time.Duration
+}
+
+// OwnRead is a read that need not be encoded if the node's own copies serve all of it. Then a Reader has it run over
+// those, and then calls Consume in place of its own. Otherwise it asks for Args, and reads in the usual way.
+type OwnRead interface {
+	scan.Runner
+	Consume() error
+	Args() ([]byte, error)
 }
 
 // ReadStats says what a Read asked.

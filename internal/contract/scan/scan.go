@@ -3,7 +3,8 @@
 //
 // A View shows exactly the writes stamped at or below its stamp. A View and its
 // batches belong to one goroutine. Slices that they return are read-only, and
-// are valid until the batch's visit returns unless a method says otherwise.
+// are valid until the batch's visit returns unless a method says otherwise. The
+// strings in them never change, and may be kept.
 package scan
 
 import (
@@ -27,6 +28,12 @@ type Executor interface {
 	// devices, having covered only the keys below resume. Otherwise resume is
 	// keys.Max.
 	Execute(ctx context.Context, fragment, args []byte, views []View, out []byte) (result []byte, resume keys.Key, err error)
+}
+
+// Runner runs one fragment whose arguments and result stay in the process.
+type Runner interface {
+	// Run covers all of some views, which are as for an Executor, or else fails. Each call starts the result afresh.
+	Run(ctx context.Context, views []View) error
 }
 
 // LineExecutor is an Executor that knows which fragments read each line's devices all together. An Executor need not be one.

@@ -107,7 +107,7 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 	job.Query.Costly = expected >= cpu.CappedWork
 	if err = a.config.Admission.Admit(&job.Ticket, admission.Work{Kind: admission.Read, User: job.Query.User, Cost: expected, Worked: job.Query.Worked}); err == nil {
 		defer job.Ticket.Leave(0)
-		stats, err = a.gather(ctx, &job)
+		stats, err = a.gather(ctx, &job, read.Own)
 		a.reads.Add(1)
 		a.nodes.Add(uint64(stats.Nodes))
 	}
@@ -117,7 +117,17 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 	return stats, err
 }
 
-func (a *Asker) gather(ctx context.Context, job *gather.Read) (backend.ReadStats, error) {
+func (a *Asker) gather(ctx context.Context, job *gather.Read, own backend.OwnRead) (_ backend.ReadStats, err error) {
+	if own != nil {
+		if job.Snapshot.Guess == nil && !job.Query.Ordered {
+			if stats, served := a.config.Gatherer.ReadOwn(ctx, job, own); served {
+				return stats, a.consumeOwn(ctx, job, own)
+			}
+		}
+		if job.Query.Args, err = own.Args(); err != nil {
+			return backend.ReadStats{}, err
+		}
+	}
 	chooser := a.config.View.ForRead(false)
 	if guess := job.Snapshot.Guess; guess != nil {
 		if !chooser.Terms().Stamps {
@@ -128,6 +138,15 @@ func (a *Asker) gather(ctx context.Context, job *gather.Read) (backend.ReadStats
 		job.Query.Stamp = guess.Stamp
 	}
 	return a.config.Gatherer.Read(ctx, chooser, job)
+}
+
+// consumeOwn may wait for a client, whose time counts as the request's own work.
+func (a *Asker) consumeOwn(ctx context.Context, job *gather.Read, own backend.OwnRead) error {
+	job.Ticket.Leave(0)
+	began := a.now()
+	err := own.Consume()
+	deadline.Of(ctx).NoteWork(a.now() - began)
+	return err
 }
 
 func (a *Asker) onceMended(read *backend.Read, consume func([]byte) error) func([]byte) error {
@@ -142,7 +161,11 @@ func (a *Asker) onceMended(read *backend.Read, consume func([]byte) error) func(
 
 // costKey goes by a read's fragment, its keys and about how far back it reads. So a hot line does not speak for the others.
 func costKey(read *backend.Read, extent keys.Span) cpu.CostKey {
-	key := cpu.CostKey(choose.HashOf(read.Fragment)) + cpu.CostKey(bits.Len64(uint64(read.Window/time.Second)))<<8
+	hash := read.Hash
+	if hash == 0 {
+		hash = choose.HashOf(read.Fragment)
+	}
+	key := cpu.CostKey(hash) + cpu.CostKey(bits.Len64(uint64(read.Window/time.Second)))<<8
 	return key.With(string(extent.Start)).With(string(extent.End))
 }
 

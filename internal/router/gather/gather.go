@@ -19,6 +19,7 @@ import (
 
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/choose"
 	"shoal/internal/router/protocol"
@@ -35,6 +36,8 @@ type Config struct {
 	// ServeInline serves pieces from the local replicas, on the caller's goroutine.
 	// The reply is valid only during use.
 	ServeInline func(ctx context.Context, asked *protocol.Query, pieces []protocol.Piece, use func(*protocol.ReadReply) error) error
+	// ServeOwn is that of serve.Server.
+	ServeOwn func(ctx context.Context, asked *protocol.Query, pieces []protocol.Piece, runner scan.Runner) (work time.Duration, served bool)
 	// Expedite says that a client is about to wait for a stamp, and Reached that another node has seen the clock reach one.
 	Expedite func(topology.Stamp)
 	Reached  func(clock.Reading)
@@ -57,6 +60,7 @@ type Gatherer struct {
 	table     callTable
 	refresher refresher
 	readJobs  sync.Pool
+	ownJobs   sync.Pool
 	counters  struct {
 		requests, stalls atomic.Uint64
 		localWork        atomic.Int64
@@ -76,6 +80,7 @@ func New(view *choose.View, config Config) *Gatherer {
 		j.useInline = j.absorbInline
 		return j
 	}
+	g.ownJobs.New = func() any { return new(ownJob) }
 	g.background, g.stop = context.WithCancel(context.Background())
 	return g
 }

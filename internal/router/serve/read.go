@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shoal/internal/clock"
+	"shoal/internal/contract/scan"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/deadline"
@@ -90,6 +91,8 @@ func (srv *Server) ServeInline(ctx context.Context, asked *protocol.Query, piece
 type serving struct {
 	server *Server
 	query  *protocol.Query
+	// runner, if set, takes the place of the Executor.
+	runner scan.Runner
 	// charging guards ticket while scanners run.
 	ticket   admission.Ticket
 	charging sync.Mutex

@@ -136,7 +136,7 @@ func (s *scanner) run(ctx context.Context, spans []held) {
 				continue
 			}
 			s.refuse(spans[blamed].span, sqlstate.From(err))
-		} else if !s.blameReplica(err, spans[blamed]) {
+		} else if s.of.runner != nil || !s.blameReplica(err, spans[blamed]) {
 			s.failure = sqlstate.From(err)
 			return
 		}
@@ -266,7 +266,9 @@ func (s *scanner) runTask() (resume keys.Key, err error) {
 			err = fmt.Errorf("a query failed on node %d: %v", s.server.config.Node, cause)
 		}
 	}()
-	resume = keys.Max
+	if resume = keys.Max; s.of.runner != nil {
+		return resume, s.of.runner.Run(&s.task, s.views)
+	}
 	switch asked := s.query; asked.Task {
 	case protocol.TaskQuery:
 		s.result, resume, err = s.server.config.Executor.Execute(&s.task, asked.Fragment, asked.Args, s.views, s.result[:0])

@@ -34,6 +34,7 @@ import (
 	"shoal/internal/server/pgwire"
 	"shoal/internal/sql"
 	"shoal/internal/sql/audit"
+	"shoal/internal/sql/exec"
 	"shoal/internal/storage"
 	"shoal/internal/storage/wal"
 	"shoal/internal/system/life"
@@ -89,6 +90,7 @@ type Node struct {
 	readReplicas *readreplica.Host
 	standing     atomic.Pointer[standingPlace]
 	router       *router.Router
+	executor     *exec.Executor
 	monitor      *monitor.Monitor
 	balancer     *balance.Balancer
 	expirer      *retention.Expirer

@@ -262,11 +262,12 @@ func (n *Node) rangeChanged(update replica.Update) {
 
 func (n *Node) startRouting(meter *rangeload.Meter) {
 	n.monitor = monitor.New(n.log)
-	room, executor := n.newRoom(), exec.NewExecutor()
-	executor.Memory = n.config.memory
+	room := n.newRoom()
+	n.executor = exec.NewExecutor()
+	n.executor.Memory = n.config.memory
 	n.router = router.New(router.Config{
 		Node: n.ID(), Cores: cpu.Cores(), CPU: n.config.scheduler, Host: n.host, Open: serve.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta, Judge: n.meta,
-		Executor: executor, Room: room.of, Sealer: n.segments, Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
+		Executor: n.executor, Room: room.of, Sealer: n.segments, Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
 		Copies: n.readReplicas, Near: func(id topology.NodeID) bool { return n.sameZone(n.ID(), id) },
 		Nodes: func() int { return len(n.meta.View().Nodes) }, OwnReplicas: n.config.Faults.OwnReplicas, CheckMember: n.checkNotGivenUp,
 	})
@@ -304,7 +305,7 @@ func (n *Node) spools() spool.Disk {
 func (n *Node) startEngine() {
 	n.audit.Record, n.audit.Store, n.audit.Now = n.recordNow, n.storeEvent, n.meta.Now
 	n.engine = sql.NewEngine(sql.Config{
-		Reader: n.router, Guesser: n.router, Writer: countingWriter{n.router, n.monitor}, Schema: timelySchema{n.meta, n.router, n.sign}, Admin: ownAdmin{n.balancer, n}, Cluster: n.identity.Cluster, Record: n.meta.Record, Audit: &n.audit,
+		Reader: n.router, Executor: n.executor, Guesser: n.router, Writer: countingWriter{n.router, n.monitor}, Schema: timelySchema{n.meta, n.router, n.sign}, Admin: ownAdmin{n.balancer, n}, Cluster: n.identity.Cluster, Record: n.meta.Record, Audit: &n.audit,
 		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(), AwaitTurn: n.router.AwaitTurn,
 		Exporter: exporter{n}, Spools: n.spools(), SweepGivenUp: n.sweepGivenUp,
 		DiskFull: func() bool { return reserve.IsFull(n.Err()) },

@@ -97,6 +97,11 @@ func (e *Env) Append(dst []byte) []byte {
 	return wire.AppendBytes(dst, e.Zone.Name())
 }
 
+// Follow sets e to what Append would write of another.
+func (e *Env) Follow(other *Env) {
+	e.Now, e.StatementStart, e.Zone = other.Now, other.StatementStart, other.Zone
+}
+
 // Read sets e to what Append wrote.
 func (e *Env) Read(r *wire.Reader) (err error) {
 	e.Now = r.Int()

@@ -53,6 +53,7 @@ type fragmentTree struct {
 	state     replica
 	functions builtin.Env
 	root      operator
+	columns   []*types.Vector
 	// scanned lists the tables that it reads.
 	scanned []catalog.TableID
 	rollups []*plan.RollupScan
@@ -88,17 +89,12 @@ func (e *Executor) execute(ctx context.Context, f *fragment, args []byte, views 
 
 // fillPage runs a fragment on at most so many devices, and says how many it came to.
 func (e *Executor) fillPage(ctx context.Context, f *fragment, args []byte, views []scan.View, table, out []byte, mostDevices int) (result []byte, resume keys.Key, devices int, err error) {
-	user := cpu.From(ctx).User()
-	tree := f.idle.get()
-	if tree == nil || !tree.resume(e.Memory.Reserve(memory.Queries, user)) {
-		if tree, err = newFragmentTree(ctx, e.Memory.Reserve(memory.Queries, user), f.plan); err != nil {
-			return nil, keys.Max, 0, err
-		}
+	tree, err := e.takeTree(ctx, f, views)
+	if err != nil {
+		return nil, keys.Max, 0, err
 	}
-	tree.warm(tree)
 	state := &tree.state
-	state.covered, state.mostDevices, state.leastLine = 0, mostDevices, e.LeastLine
-	state.views, state.out, state.start, state.resume = views, out, len(out), keys.Max
+	state.mostDevices, state.out, state.start = mostDevices, out, len(out)
 	// Every page carries the arguments again, so it should be at least as large.
 	state.full = len(out) + max(state.sizeFor(cpu.From(ctx)), len(args))
 	err = tree.readArgs(ctx, args)
@@ -107,7 +103,6 @@ func (e *Executor) fillPage(ctx context.Context, f *fragment, args []byte, views
 			state.tables = append(state.tables[:0], table)
 		}
 		scan.Narrow(views, tree)
-		tree.results = e.Memory.Reserve(memory.Results, user)
 		if err = tree.run(f.plan.Single); f.plan.Stops && isOfOneRow(err) {
 			state.endWithError(err)
 			err = nil
@@ -119,10 +114,51 @@ func (e *Executor) fillPage(ctx context.Context, f *fragment, args []byte, views
 	if len(views) > 0 && resume >= views[len(views)-1].Span().End {
 		resume = keys.Max
 	}
+	f.putTree(tree)
+	return result, resume, devices, err
+}
+
+// runOwn runs a fragment whose result needs no page.
+func (e *Executor) runOwn(ctx context.Context, own *ownRead, views []scan.View) error {
+	f := own.fragment
+	tree, err := e.takeTree(ctx, f, views)
+	if err != nil {
+		return err
+	}
+	state := &tree.state
+	state.mostDevices, state.full, state.taker, own.from = math.MaxInt, math.MaxInt, own, tree.columns
+	own.give(ctx, tree)
+	scan.Narrow(views, tree)
+	if err = tree.run(f.plan.Single); err == nil && state.resume != keys.Max {
+		err = errNotSmall
+	}
+	state.taker, own.from = nil, nil
+	clear(tree.params)
+	f.putTree(tree)
+	return err
+}
+
+// takeTree returns a tree that is to run over views, and has yet to be given its arguments.
+func (e *Executor) takeTree(ctx context.Context, f *fragment, views []scan.View) (tree *fragmentTree, err error) {
+	user := cpu.From(ctx).User()
+	tree = f.idle.get()
+	if tree == nil || !tree.resume(e.Memory.Reserve(memory.Queries, user)) {
+		if tree, err = newFragmentTree(ctx, e.Memory.Reserve(memory.Queries, user), f.plan); err != nil {
+			return nil, err
+		}
+	}
+	tree.warm(tree)
+	tree.results = e.Memory.Reserve(memory.Results, user)
+	state := &tree.state
+	state.views, state.covered, state.leastLine, state.resume = views, 0, e.LeastLine, keys.Max
+	return tree, nil
+}
+
+func (f *fragment) putTree(tree *fragmentTree) {
+	state := &tree.state
 	clear(state.tables)
 	state.views, state.batch, state.out, tree.ctx, tree.task = nil, nil, nil, nil, nil
 	f.idle.put(tree, &tree.meter)
-	return result, resume, devices, err
 }
 
 func (e *Executor) lookup(encoded []byte) (*fragment, error) {
@@ -177,6 +213,7 @@ func newFragmentTree(ctx context.Context, held memory.Reservation, f plan.Fragme
 	return t, t.build(ctx, held, func(b builder) {
 		b.stops = f.Stops
 		t.root = b.operator(f.Root)
+		t.columns = columnsOf(t.root, f.Root.Output())
 		t.state.encoder = b.encoder(f.Root, t.root, &t.state.out)
 	})
 }

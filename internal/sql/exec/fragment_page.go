@@ -41,6 +41,8 @@ var errPageTooLarge = errors.New("BUG: a page that is too large was not caught")
 // page is the sink of a fragment.
 type page struct {
 	encoder *encoder
+	// taker, if set, gets the rows in its place.
+	taker sink
 	// repeatable says that every replica returns a device's rows in the same order.
 	// resumable says that each push of its one scan goes straight to the page.
 	repeatable, resumable bool
@@ -172,6 +174,9 @@ func isRepeatable(f plan.Fragment) bool {
 }
 
 func (p *page) push(r rows) error {
+	if p.taker != nil {
+		return p.taker.push(r)
+	}
 	skipped := min(p.unskipped, r.n)
 	p.unskipped, p.next.skip = p.unskipped-skipped, p.next.skip+r.n
 	if skipped == r.n {

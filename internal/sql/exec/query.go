@@ -61,6 +61,8 @@ type Env struct {
 	// Reader and Snapshot are needed only if the query reads tables.
 	Reader   backend.Reader
 	Snapshot backend.Snapshot
+	// Executor, if set, is that of the node's own copies. Reader then takes a backend.OwnRead.
+	Executor *Executor
 	// Plants are those whose devices the query may see.
 	Plants catalog.Plants
 	// Only, if set, narrows the reads of one table.

@@ -87,12 +87,20 @@ func (t *fragmentTree) Earliest(table catalog.TableID) int64 {
 	return from
 }
 
-// appendCutoffs appends the cutoffs of those tables that have one, and then the id 0.
-func appendCutoffs(dst []byte, tables []catalog.TableID, snapshot backend.Snapshot) []byte {
+// cutoffsIn appends the cutoffs of those tables that have one.
+func cutoffsIn(dst cutoffs, tables []catalog.TableID, snapshot *backend.Snapshot) cutoffs {
 	for _, table := range tables {
 		if before := snapshot.Cutoff(table); before != catalog.NoCutoff {
-			dst = wire.AppendInt(wire.AppendUint(dst, table), before)
+			dst = append(dst, tableCutoff{table, before})
 		}
+	}
+	return dst
+}
+
+// appendCutoffs encodes those, and then the id 0.
+func appendCutoffs(dst []byte, tables []catalog.TableID, snapshot *backend.Snapshot) []byte {
+	for _, known := range cutoffsIn(make(cutoffs, 0, 4), tables, snapshot) {
+		dst = wire.AppendInt(wire.AppendUint(dst, known.table), known.before)
 	}
 	return wire.AppendUint(dst, 0)
 }

@@ -2,7 +2,9 @@ package exec
 
 import (
 	"cmp"
+	"hash/crc32"
 	"math"
+	"reflect"
 	"slices"
 	"time"
 
@@ -136,10 +138,16 @@ type gather struct {
 	boxes    *boxFinder
 	since    operands
 	union    *unionReads
-	// values, table and encoded are scratch space.
-	values         []types.Value
-	table, encoded []byte
-	consume        func([]byte) error
+	hash     uint32
+	own      ownRead
+	// arguments, the failures of some of those, and shipped are what the current run gives its fragment.
+	arguments []types.Value
+	failures  map[int]*sqlstate.Error
+	shipped   [][]byte
+	// values and encoded are scratch space.
+	values  []types.Value
+	encoded []byte
+	consume func([]byte) error
 	// read is that of the current run.
 	read backend.Read
 	next sink
@@ -154,11 +162,20 @@ func (b builder) gather(n *plan.Gather) operator {
 	g := &gather{
 		decoder: decoder{b.x, newOutputs(n.Output())}, node: n, fragment: fragment.Encode(), rollups: rollupsOf(n.Fragment),
 		args: b.operands(n.Args, sources{}), tables: plan.Map(n.Tables, b.operator),
-		boxes: b.boxFinder(n.Spans, deviceKeys), since: b.operands(n.Since, sources{}), union: b.unionReads,
+		boxes: b.boxFinder(n.Spans, deviceKeys), union: b.unionReads, shipped: make([][]byte, len(n.Tables)),
+	}
+	g.hash, g.own.gather = crc32.ChecksumIEEE(g.fragment), g
+	for _, since := range n.Since {
+		// Most are also arguments, and are then computed once.
+		if i := slices.IndexFunc(n.Args, func(arg plan.Expr) bool { return reflect.DeepEqual(arg, since) }); i >= 0 && g.args.list[i].variation == perRun {
+			g.since.list = append(g.since.list, g.args.list[i])
+		} else {
+			g.since.list = append(g.since.list, b.scalar(since))
+		}
 	}
 	g.scanned, g.series = scansOf(n.Fragment)
 	for i, table := range n.Tables {
-		g.encoders = append(g.encoders, b.encoder(table, g.tables[i], &g.table))
+		g.encoders = append(g.encoders, b.encoder(table, g.tables[i], &g.shipped[i]))
 	}
 	b.x.gathers = append(b.x.gathers, g)
 	g.consume = g.consumePages
@@ -168,14 +185,18 @@ func (b builder) gather(n *plan.Gather) operator {
 func (g *gather) run(next sink) (err error) {
 	read := &g.read
 	defer func() { g.read = backend.Read{Spans: read.Spans[:0]} }()
-	*read = backend.Read{Spans: read.Spans[:0], Snapshot: g.x.env.Snapshot, Fragment: g.fragment, Ordered: g.node.Ordered}
+	*read = backend.Read{Spans: read.Spans[:0], Snapshot: g.x.env.Snapshot, Fragment: g.fragment, Hash: g.hash, Ordered: g.node.Ordered}
 	if err := g.aim(read); err != nil || len(read.Spans) == 0 {
 		return err
 	}
-	if read.Args, err = g.encodeArgs(); err != nil {
+	if err := g.computeArgs(); err != nil {
 		return err
 	}
-	g.next, read.Frozen = next, g.frozenBuckets()
+	if g.next, read.Frozen = next, g.frozenBuckets(); len(read.Frozen) == 0 && g.own.suits() {
+		read.Own = &g.own
+	} else if read.Args, err = g.encodeArgs(); err != nil {
+		return err
+	}
 	stats, err := g.ask(read, g.consume)
 	g.rounds++
 	g.asked.Ranges += stats.Ranges
@@ -227,7 +248,7 @@ func (g *gather) fetch(rest remainder) error {
 	for more := true; more; g.rounds++ {
 		read := g.read
 		read.Spans, read.Heavy = []keys.Span{keys.Point(rest.device)}, true
-		read.Args = append(rest.from.append(nil), read.Args[1:]...)
+		read.Args, read.Own = append(rest.from.append(nil), g.encoded[1:]...), nil
 		more = false
 		_, err := g.ask(&read, func(result []byte) error {
 			if err := g.hold(result); err != nil {
@@ -291,32 +312,48 @@ func (g *gather) aim(read *backend.Read) error {
 	return err
 }
 
-// encodeArgs returns the position to start at (one byte, for the start), the functions' Env, the memory
-// limit, the cutoffs, the parameters, each with its error if it has one, and the tables.
-func (g *gather) encodeArgs() ([]byte, error) {
-	g.encoded = wire.AppendUint(g.x.functions.Append(wire.AppendUint(g.encoded[:0], 0)), g.x.env.MemoryLimit)
-	g.encoded = wire.AppendUint(appendCutoffs(appendFrozenTimes(g.encoded, g.rollups, g.x.env.Snapshot), g.scanned, g.x.env.Snapshot), len(g.args.list))
-	for _, arg := range g.args.list {
+// computeArgs works out the parameters and the tables. The error of a parameter counts only if the fragment uses it.
+func (g *gather) computeArgs() error {
+	g.arguments, g.failures = g.arguments[:0], nil
+	for i, arg := range g.args.list {
 		value, err := arg.value()
-		if len(g.encoded)+len(value.Text()) > maxPageBytes {
-			return nil, errLargeArgs()
-		}
-		g.encoded = wire.AppendBool(types.AppendArgument(g.encoded, value), err != nil)
-		if err == nil {
+		if g.arguments = append(g.arguments, value); err == nil {
 			continue
 		}
 		failure := sqlstate.From(err)
 		if !isOfItsArguments(failure) {
-			return nil, err
+			return err
 		}
-		g.encoded = wire.AppendBytes(wire.AppendBytes(g.encoded, failure.Code), failure.Message)
+		if g.failures == nil {
+			g.failures = map[int]*sqlstate.Error{}
+		}
+		g.failures[i] = failure
 	}
 	for i, table := range g.tables {
-		g.table = g.table[:0]
+		g.shipped[i] = g.shipped[i][:0]
 		if err := table.run(g.encoders[i]); err != nil {
-			return nil, err
+			return err
 		}
-		g.encoded = wire.AppendBytes(g.encoded, g.table)
+	}
+	return nil
+}
+
+// encodeArgs returns the position to start at (one byte, for the start), the functions' Env, the memory
+// limit, the cutoffs, the parameters, each with its error if it has one, and the tables.
+func (g *gather) encodeArgs() ([]byte, error) {
+	g.encoded = wire.AppendUint(g.x.functions.Append(wire.AppendUint(g.encoded[:0], 0)), g.x.env.MemoryLimit)
+	g.encoded = wire.AppendUint(appendCutoffs(appendFrozenTimes(g.encoded, g.rollups, g.x.env.Snapshot), g.scanned, &g.x.env.Snapshot), len(g.args.list))
+	for i, value := range g.arguments {
+		if len(g.encoded)+len(value.Text()) > maxPageBytes {
+			return nil, errLargeArgs()
+		}
+		failure := g.failures[i]
+		if g.encoded = wire.AppendBool(types.AppendArgument(g.encoded, value), failure != nil); failure != nil {
+			g.encoded = wire.AppendBytes(wire.AppendBytes(g.encoded, failure.Code), failure.Message)
+		}
+	}
+	for _, table := range g.shipped {
+		g.encoded = wire.AppendBytes(g.encoded, table)
 	}
 	if len(g.encoded) > maxPageBytes {
 		return nil, errLargeArgs()

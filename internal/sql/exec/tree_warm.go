@@ -29,7 +29,7 @@ func isOfOneTree(t reflect.Type) bool {
 	switch t {
 	case reflect.TypeFor[types.Vector]():
 		return true
-	case reflect.TypeFor[builtSide](), reflect.TypeFor[batchClasses](), reflect.TypeFor[Env]():
+	case reflect.TypeFor[builtSide](), reflect.TypeFor[batchClasses](), reflect.TypeFor[Env](), reflect.TypeFor[Executor](), reflect.TypeFor[fragment]():
 		return false
 	}
 	return strings.HasPrefix(t.PkgPath(), reflect.TypeFor[warmer]().PkgPath())

@@ -41,6 +41,8 @@ type Cluster struct {
 	// BeforeRead is the same for each read.
 	BeforeRead func() error
 	Observe    func(monitor.Statement)
+	// Remote has every read encoded, as if its ranges were on other nodes.
+	Remote bool
 
 	executor *exec.Executor
 	catalog  atomic.Pointer[catalog.Catalog]
@@ -61,7 +63,7 @@ func New(t testing.TB) *Cluster {
 	c := &Cluster{executor: exec.NewExecutor(), store: storagetest.New(t), starts: []keys.Key{keys.Min, keys.FirstDevice}}
 	c.catalog.Store(first)
 	c.SetLeastLine(8)
-	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c, Observe: func(o monitor.Statement) {
+	c.Engine = sql.NewEngine(sql.Config{Reader: c, Executor: c.executor, Writer: c, Schema: c, Admin: c, Observe: func(o monitor.Statement) {
 		if c.Observe != nil {
 			c.Observe(o)
 		}
@@ -130,7 +132,15 @@ func (c *Cluster) Read(ctx context.Context, read *backend.Read, consume func([]b
 			return stats, err
 		}
 	}
-	ranges := c.spans()
+	ranges, args := c.spans(), read.Args
+	if read.Own != nil {
+		if c.readOwn(ctx, read, ranges) {
+			return backend.ReadStats{Ranges: 1, Nodes: 1}, read.Own.Consume()
+		}
+		if args, err = read.Own.Args(); err != nil {
+			return stats, err
+		}
+	}
 	if !read.Ordered {
 		slices.Reverse(ranges)
 	}
@@ -142,7 +152,7 @@ func (c *Cluster) Read(ctx context.Context, read *backend.Read, consume func([]b
 			var result []byte
 			c.mu.Lock()
 			err := c.store.Read(read.Snapshot.Stamp, spans, func(views []scan.View) (err error) {
-				result, rest.Start, err = c.executor.Execute(ctx, read.Fragment, read.Args, views, nil)
+				result, rest.Start, err = c.executor.Execute(ctx, read.Fragment, args, views, nil)
 				return err
 			})
 			c.mu.Unlock()
@@ -155,6 +165,17 @@ func (c *Cluster) Read(ctx context.Context, read *backend.Read, consume func([]b
 		}
 	}
 	return stats, nil
+}
+
+// readOwn takes a read of one range for one that the node's own copies serve.
+func (c *Cluster) readOwn(ctx context.Context, read *backend.Read, ranges []keys.Span) (served bool) {
+	extent := keys.Span{Start: read.Spans[0].Start, End: read.Spans[len(read.Spans)-1].End}
+	if c.Remote || read.Ordered || !slices.ContainsFunc(ranges, func(r keys.Span) bool { return r.Covers(extent) }) {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.store.Read(read.Snapshot.Stamp, read.Spans, func(views []scan.View) error { return read.Own.Run(ctx, views) }) == nil
 }
 
 func clip(spans []keys.Span, to keys.Span) (clipped []keys.Span) {
