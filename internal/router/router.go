@@ -221,9 +221,9 @@ func (r *Router) Disconnected(node topology.NodeID) {
 // Backlog estimates how long a cheap read would now wait for its turn on this node.
 func (r *Router) Backlog() time.Duration { return r.admission.Backlog() }
 
-// AdmitLate admits an admission.LateStatement.
-func (r *Router) AdmitLate() error {
-	return r.admission.Admit(new(admission.Ticket), admission.Work{Kind: admission.LateStatement})
+// AdmitLate admits an admission.LateStatement that has waited so long.
+func (r *Router) AdmitLate(waited time.Duration) error {
+	return r.admission.Admit(new(admission.Ticket), admission.Work{Kind: admission.LateStatement, Age: waited})
 }
 
 // Stats counts what a Router has done since it started.

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -72,7 +73,7 @@ type Config struct {
 	// DescribeWait, if set, returns backend.DescribeWait of the cluster's nodes.
 	DescribeWait func() string
 	// AdmitLate, if set, may refuse a plain query that has waited long to begin.
-	AdmitLate func() error
+	AdmitLate func(waited time.Duration) error
 	// Observe, if set, is called after each statement, on the goroutine that ran it.
 	Observe func(monitor.Statement)
 	// Monitor, if set, has this node's rows of the views of statements.

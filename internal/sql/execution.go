@@ -326,6 +326,9 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 		x.session.refreshRights(x.ctx)
 	}
 	x.first = x.first || !x.session.transaction.queried
+	if s.role.Writes() || x.session.transaction.hasBegun() {
+		x.sheet.Begun.Store(true)
+	}
 	x.session.join(x.snapshot, s.readsTime)
 	if err := x.authorizeWith(s.role, s.smallReads); err != nil {
 		return "", err

@@ -10,24 +10,29 @@ import (
 	"shoal/internal/values/sqlstate"
 )
 
-// flooded is a cluster that has no room for queries. Nothing in a read tells it a write's look-up from those.
+// flooded is a cluster that has no room for new queries.
 type flooded struct{ *sqltest.Cluster }
 
-func (flooded) Read(context.Context, *backend.Read, func([]byte) error) (backend.ReadStats, error) {
-	return backend.ReadStats{}, sqlstate.Errorf(sqlstate.Overloaded, "no room for a query")
+func (f flooded) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
+	if !backend.TimesheetOf(ctx).Begun.Load() {
+		return backend.ReadStats{}, sqlstate.Errorf(sqlstate.Overloaded, "no room for a query")
+	}
+	return f.Cluster.Read(ctx, read, consume)
 }
 
-// This is a known issue, so the test is expected to fail.
 func TestAnInsertInATransactionNeedsNoRoomForAQuery(t *testing.T) {
 	c := sqltest.New(t)
 	c.Session(t).Must("CREATE TABLE notes (id int PRIMARY KEY)")
 	c.Engine = sql.NewEngine(sql.Config{Reader: flooded{c}, Writer: c, Schema: c, Admin: c})
 	s := c.Session(t)
 	s.Must("INSERT INTO notes VALUES (1)")
-	if _, err := s.Run("BEGIN; INSERT INTO notes VALUES (2); COMMIT"); sqlstate.Is(err, sqlstate.Overloaded) {
-		t.Skipf("expected to fail: %v", err)
-	} else if err != nil {
-		t.Fatal(err)
+	s.Must("BEGIN; INSERT INTO notes VALUES (2); COMMIT")
+	for _, text := range []string{"UPDATE notes SET id = 3 WHERE id = 2", "BEGIN", "DELETE FROM notes WHERE id = 1", "TABLE notes", "COMMIT"} {
+		s.Must(text)
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	for _, text := range []string{"TABLE notes", "BEGIN; TABLE notes"} {
+		if _, err := s.Run(text); !sqlstate.Is(err, sqlstate.Overloaded) {
+			t.Errorf("%s gave %v", text, err)
+		}
+	}
 }

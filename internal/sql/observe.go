@@ -23,22 +23,29 @@ func (s *Session) NoteInput(arrived, read, answered time.Time) {
 }
 
 // MarkLate follows NoteInput. The next statement must then be admitted if it is a plain query, and its transaction has nothing to lose.
-func (s *Session) MarkLate() { s.input.late = true }
+func (s *Session) MarkLate(waited time.Duration) { s.input.late = waited }
 
 type input struct {
 	arrived, read, answered time.Time
-	late                    bool
+	late                    time.Duration
 }
 
 // shed returns the refusal of a statement that is late, if the node has no room for it.
 func (x *execution) shed(p *Prepared) error {
-	if t := &x.session.transaction; !x.session.input.late || t.failed || t.HasWork() || t.Pending != nil || t.snapshot.Catalog != nil || x.config().AdmitLate == nil {
+	if t := &x.session.transaction; x.session.input.late == 0 || t.failed || t.hasBegun() || x.config().AdmitLate == nil {
 		return nil
 	}
 	if x.catalog = x.config().Schema.Catalog(); x.replan(p) != nil || !p.statement.onlyReads {
 		return nil
 	}
-	return x.config().AdmitLate()
+	// The client's next input will be like this one, and should wait for a batch too.
+	x.session.tookSnapshot = true
+	return x.config().AdmitLate(x.session.input.late)
+}
+
+// hasBegun reports whether a refusal would undo earlier statements.
+func (t *transaction) hasBegun() bool {
+	return t.HasWork() || t.Pending != nil || t.snapshot.Catalog != nil || t.explicit && t.queried
 }
 
 // BeginClientWait comes before a wait for the client, and EndClientWait after it.

@@ -33,6 +33,8 @@ type Timesheet struct {
 	OnStep atomic.Pointer[func()]
 	// Contended means that another transaction has been in the request's way.
 	Contended atomic.Bool
+	// Begun means that the request writes, or that a refusal would undo its transaction. Its reads are not refused for want of room.
+	Begun atomic.Bool
 	// Tickets maps the lowest table of a commit that a conflict has ended to its Ticket, for the commit that follows it.
 	// Those of other tables, such as a sequence's counter, may come in between.
 	Tickets sync.Map

@@ -6,6 +6,7 @@
 package admission
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,7 +31,7 @@ const (
 	backfillReadings
 	// Scan reads this node's own copies. It is admitted again whenever it has proved costlier.
 	Scan
-	// LateStatement is a plain query that has waited for LateFrom in the cpu.Line, and has not begun. Its ticket need not leave.
+	// LateStatement is a plain query that has waited in the cpu.Line for its Age, which is at least LateFrom. Its ticket need not leave.
 	LateStatement
 )
 
@@ -38,14 +39,10 @@ const (
 var mostAtOnce = [Scan]int64{Read: 8192, Write: 8192, Parked: 4096, liveReadings: 4096, backlogReadings: 4096, backfillReadings: 4096}
 
 const (
-	// LateFrom is the wait in line from which a statement must be admitted. It is refused if those behind it are
-	// over crowdedPerCore for each core, and would take half as long.
-	LateFrom       = 200 * time.Millisecond
-	crowdedPerCore = 96
 	// refuseWithin is the age after which work that turns out not to be cheap is let go on. A refusal would be late too.
 	// An earlier one is held back until then, or clients that try again at once would take the cores.
 	refuseWithin = 50 * time.Millisecond
-	// However old it is, costly work is refused once maxCostly such tasks wait, or maxCostlyOfUser of its user's.
+	// However old it is, costly work is refused once maxCostly such tasks wait, or maxCostlyOfUser of its user's in a hopeless backlog.
 	maxCostly, maxCostlyOfUser = 256, 64
 )
 
@@ -57,6 +54,8 @@ type Work struct {
 	Cost time.Duration
 	// Age is how long ago its request arrived, and Worked what that had cost before.
 	Age, Worked time.Duration
+	// Begun marks a read for a write, or for a transaction that a refusal would undo. It is never refused.
+	Begun bool
 }
 
 // Ticket is the place of admitted work. The zero value has none. It belongs to one goroutine at a time.
@@ -75,14 +74,18 @@ type Controller struct {
 	scheduler sched.Scheduler
 	cpu       *cpu.Scheduler
 
-	// underWay[k] <= mostAtOnce[k], but for those that have resumed.
+	// underWay[k] <= mostAtOnce[k], but for those that have resumed, and begun work.
 	underWay [Scan]atomic.Int64
 	// Cheap scans pass moderate ones, so each tier has its own backlog.
 	cheap, moderate                        readQueue
 	liveQueue, backlogQueue, backfillQueue writeQueue
 	livePace                               pace
-	// nextLate is how many statements must have begun before another that is late is refused.
-	nextLate atomic.Uint64
+	line                                   lineGate
+	arrears                                arrears
+	// crowds judges the tasks that wait in the moderate tier, and in the costlier ones.
+	crowds [2]crowdGate
+	// refusedAt is when a statement or a scan that is not costly was last refused.
+	refusedAt atomic.Int64
 	// refusals has the times at which this node's clients are told of theirs.
 	refusals timetable
 	// reads counts all that have asked, and shedCount all work that was refused.
@@ -103,22 +106,22 @@ func (c *Controller) now() time.Duration { return c.scheduler.Now() }
 
 // Admit gives work a place, which it must leave, or else returns code 53000 and leaves the ticket as it was.
 func (c *Controller) Admit(t *Ticket, w Work) error {
-	if w.Kind == Read {
-		c.reads.Add(1)
-	}
 	inside := t.inside
 	switch {
 	case w.Kind == LateStatement:
-		if c.dropsLate() {
-			c.cheap.refused.Store(int64(c.now()))
+		if now := c.now(); c.line.refuses(now, w.Age, c.lineState(), c.behindAt(now)) {
+			c.refusedAt.Store(int64(now))
 			return c.Shed()
 		}
 		return nil
 	case w.Kind != Scan:
+		if w.Kind == Read {
+			c.reads.Add(1)
+		}
 		if w.Cost > 0 && !c.hasRoomForCostly(w) {
 			return c.shedCostly()
 		}
-		if c.underWay[w.Kind].Add(1) > mostAtOnce[w.Kind] {
+		if c.underWay[w.Kind].Add(1) > mostAtOnce[w.Kind] && !w.Begun {
 			c.underWay[w.Kind].Add(-1)
 			return c.Shed()
 		}
@@ -134,15 +137,43 @@ func (c *Controller) Admit(t *Ticket, w Work) error {
 		}
 	default:
 		inside = c.readQueueFor(w.Cost)
-		if inside == &c.cheap && !inside.enter(c.now(), w.User) {
-			return c.Shed()
-		}
-		if inside == &c.moderate && !inside.enter(c.now(), w.User) || inside == nil && !c.hasRoomForCostly(w) {
-			return c.shedCostly()
+		if err := c.enter(inside, w); err != nil {
+			return err
 		}
 	}
 	*t = Ticket{c, w.Kind, w.User, inside}
 	return nil
+}
+
+// enter admits a new scan to its queue, which is nil if it is costly.
+func (c *Controller) enter(queue *readQueue, w Work) error {
+	switch now := c.now(); {
+	case queue == nil:
+		if !c.hasRoomForCostly(w) {
+			return c.shedCostly()
+		}
+	case w.Begun:
+		queue.join(w.User)
+	case !queue.enter(now, w.User, c.behindAt(now)):
+		if c.refusedAt.Store(int64(now)); queue == &c.cheap {
+			return c.Shed()
+		}
+		return c.shedCostly()
+	}
+	return nil
+}
+
+// behindAt returns when the node was last catching up.
+func (c *Controller) behindAt(now time.Duration) time.Duration {
+	return c.arrears.reckon(now, c.Backlog())
+}
+
+func (c *Controller) lineState() (state lineState) {
+	line := c.cpu.Line()
+	if state.waiting, state.begun = line.Counts(); state.waiting >= crowdedPerCore*c.cores {
+		state.backlog = line.Backlog()
+	}
+	return state
 }
 
 func (c *Controller) readQueueFor(cost time.Duration) *readQueue {
@@ -155,35 +186,44 @@ func (c *Controller) readQueueFor(cost time.Duration) *readQueue {
 	return nil
 }
 
+// crowdGate judges the tasks that wait in some tiers.
+type crowdGate struct {
+	mutex sync.Mutex
+	overload
+}
+
 // hasRoomForCostly is for work that is not cheap. Like a read queue, it refuses only a user who has more than a
-// modest share of a backlog that is too long. Costly work is refused before cheap reads are.
+// modest share of an overload. A node that refuses cheaper reads takes no costly ones.
 func (c *Controller) hasRoomForCostly(w Work) bool {
-	crowd := c.cpu.CrowdFor(w.User, w.Cost)
-	late := crowd.Own >= modestShare && w.Cost.Seconds()*float64(crowd.All) >= MaxBacklog.Seconds()*crowd.Cores
+	if w.Begun {
+		return true
+	}
+	now, crowd, gate := c.now(), c.cpu.CrowdFor(w.User, w.Cost), &c.crowds[0]
+	backlog := time.Duration(float64(w.Cost) * float64(crowd.All) / crowd.Cores)
 	full := float64(crowd.All) >= maxServing*crowd.Cores
 	if w.Cost >= cpu.CostlyWork {
-		full = crowd.All >= maxCostly || crowd.Own >= maxCostlyOfUser || c.linePressed() || c.cheap.pressed() || c.moderate.pressed()
+		gate, full = &c.crowds[1], crowd.All >= maxCostly || crowd.Own >= maxCostlyOfUser && backlog >= hopeless || c.RefusedAfter(now-lapse)
 	}
-	return !full && (!late || w.Age >= refuseWithin || w.Worked >= cpu.CostlyWork)
-}
-
-func (c *Controller) linePressed() bool {
-	waiting, _ := c.cpu.Line().Counts()
-	return waiting >= crowdedPerCore*c.cores && c.cpu.Line().Backlog() >= LateFrom/2
-}
-
-// dropsLate refuses at most every second statement, since a refusal costs a third of an answer.
-func (c *Controller) dropsLate() bool {
-	_, begun := c.cpu.Line().Counts()
-	next := c.nextLate.Load()
-	return begun >= next && c.linePressed() && c.nextLate.CompareAndSwap(next, max(next+2, begun+1))
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	overloaded := gate.lasts(now, backlog, MaxBacklog, crowd.All, c.behindAt(now)) || backlog >= hopeless
+	if overloaded && crowd.Own >= modestShare && w.Age < refuseWithin && w.Worked < cpu.CostlyWork {
+		gate.refusedAt = now
+		return false
+	}
+	return !full
 }
 
 // Leave ends work. A scan says how long it has worked. Only the first call counts.
 func (t *Ticket) Leave(worked time.Duration) {
-	if t.inside != nil {
-		t.inside.leave(t.controller.now(), worked, t.user)
-	} else if t.kind != Scan {
+	if c := t.controller; c != nil && (t.kind == Read || t.kind == Scan) {
+		now := c.now()
+		if c.arrears.ended.Add(1); t.inside != nil {
+			t.inside.leave(now, worked, t.user)
+		}
+		c.behindAt(now)
+	}
+	if t.kind != Scan {
 		t.Pause()
 	}
 	*t = Ticket{}
@@ -216,5 +256,5 @@ func (c *Controller) Backlog() time.Duration {
 
 // RefusedAfter reports whether the node has refused such a read since the given time.
 func (c *Controller) RefusedAfter(moment time.Duration) bool {
-	return c.cheap.refusedAfter(moment) || c.moderate.refusedAfter(moment)
+	return c.refusedAt.Load() > int64(max(moment, 0))
 }

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -19,21 +18,25 @@ func TestCostlyWorkIsRefusedEarlyByUserAndBeforeCheaperWork(t *testing.T) {
 		// waiting is how many of the user grafana's tasks wait, each of that cost.
 		waiting int
 		cost    time.Duration
-		pressed bool
-		work    Work
-		refused bool
+		// pressed means that cheap reads are being refused, and brief that the tasks have only just come.
+		pressed, brief bool
+		work           Work
+		refused        bool
 	}{
-		"a modest share":              {waiting: modestShare - 1, cost: costly, work: Work{User: "grafana", Cost: costly}},
-		"more than that":              {waiting: modestShare, cost: costly, work: Work{User: "grafana", Cost: costly}, refused: true},
-		"another user":                {waiting: maxCostlyOfUser, cost: costly, work: Work{User: "ann", Cost: costly}},
-		"cheaper work of the same":    {waiting: maxCostlyOfUser, cost: costly, work: Work{User: "grafana", Cost: moderate}},
-		"work that has waited":        {waiting: modestShare, cost: costly, work: Work{User: "grafana", Cost: costly, Age: refuseWithin}},
-		"the rest of a statement":     {waiting: modestShare, cost: costly, work: Work{User: "grafana", Cost: costly, Worked: costly}},
-		"that, at a user's limit":     {waiting: maxCostlyOfUser, cost: costly, work: Work{User: "grafana", Cost: costly, Worked: costly}, refused: true},
-		"at the node's limit":         {waiting: maxCostly, cost: costly, work: Work{User: "ann", Cost: costly}, refused: true},
-		"a short moderate queue":      {waiting: 60, cost: moderate, work: Work{User: "grafana", Cost: moderate}},
-		"a long one":                  {waiting: 63, cost: moderate, work: Work{User: "grafana", Cost: moderate}, refused: true},
-		"while cheap reads are short": {pressed: true, work: Work{User: "ann", Cost: costly}, refused: true},
+		"a modest share":                {waiting: modestShare - 1, cost: costly, work: Work{User: "grafana", Cost: costly}},
+		"more than that":                {waiting: modestShare, cost: costly, work: Work{User: "grafana", Cost: costly}, refused: true},
+		"that, for a moment":            {waiting: modestShare, cost: cpu.CostlyWork, brief: true, work: Work{User: "grafana", Cost: cpu.CostlyWork}},
+		"a hopeless wait, at once":      {waiting: modestShare, cost: costly, brief: true, work: Work{User: "grafana", Cost: costly}, refused: true},
+		"work that has begun":           {waiting: maxCostly, cost: costly, pressed: true, work: Work{User: "grafana", Cost: costly, Begun: true}},
+		"another user":                  {waiting: maxCostlyOfUser, cost: costly, work: Work{User: "ann", Cost: costly}},
+		"cheaper work of the same":      {waiting: maxCostlyOfUser, cost: costly, work: Work{User: "grafana", Cost: moderate}},
+		"work that has waited":          {waiting: modestShare, cost: costly, work: Work{User: "grafana", Cost: costly, Age: refuseWithin}},
+		"the rest of a statement":       {waiting: modestShare, cost: costly, work: Work{User: "grafana", Cost: costly, Worked: costly}},
+		"that, at a user's limit":       {waiting: maxCostlyOfUser, cost: costly, work: Work{User: "grafana", Cost: costly, Worked: costly}, refused: true},
+		"at the node's limit":           {waiting: maxCostly, cost: costly, work: Work{User: "ann", Cost: costly}, refused: true},
+		"a short moderate queue":        {waiting: 60, cost: moderate, work: Work{User: "grafana", Cost: moderate}},
+		"a long one":                    {waiting: 63, cost: moderate, work: Work{User: "grafana", Cost: moderate}, refused: true},
+		"while cheap reads are refused": {pressed: true, work: Work{User: "ann", Cost: costly}, refused: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -50,8 +53,15 @@ func TestCostlyWorkIsRefusedEarlyByUserAndBeforeCheaperWork(t *testing.T) {
 					tasks.Go(func() { _ = task.Enter() })
 				}
 				synctest.Wait()
-				for c.cheap.work = time.Millisecond; test.pressed && !c.cheap.pressed(); {
-					_ = c.Admit(new(Ticket), Work{Kind: Scan, User: "grafana"})
+				time.Sleep(time.Millisecond)
+				if !test.brief {
+					now := c.now()
+					for i := range c.crowds {
+						c.crowds[i].overload = overload{since: now - mostPatience, seenAt: now}
+					}
+				}
+				c.cheap.work = time.Millisecond
+				for test.pressed && c.Admit(new(Ticket), Work{Kind: Scan, User: "grafana"}) == nil {
 				}
 				if err := c.Admit(new(Ticket), test.work); sqlstate.Is(err, sqlstate.Overloaded) != test.refused {
 					t.Errorf("got %v", err)
@@ -67,6 +77,9 @@ func TestAFloodOfModerateReadsShowsAsABacklogAndKeepsNoCheapOneOut(t *testing.T)
 	var refusal error
 	for refusal == nil {
 		refusal = c.Admit(new(Ticket), Work{Kind: Scan, User: "grafana", Cost: cpu.CheapWork})
+	}
+	if err := c.Admit(new(Ticket), Work{Kind: Scan, User: "grafana", Cost: cpu.CheapWork, Begun: true}); err != nil {
+		t.Errorf("a scan for a write got %v", err)
 	}
 	var cheap Ticket
 	if err := c.Admit(&cheap, Work{Kind: Scan, User: "grafana"}); err != nil || !IsTooCostly(refusal) || c.Backlog() < MaxBacklog {
@@ -90,6 +103,9 @@ func TestEachCountedKindHasItsOwnLimitAndGetsItsPlacesBack(t *testing.T) {
 		if err := c.Admit(&extra, Work{Kind: kind}); !sqlstate.Is(err, sqlstate.Overloaded) {
 			t.Errorf("work of kind %d got %v past its limit", kind, err)
 		}
+		if err := c.Admit(&extra, Work{Kind: kind, Begun: true}); err != nil {
+			t.Errorf("work of kind %d that had begun got %v", kind, err)
+		}
 		extra.Leave(0)
 		last.Leave(0)
 		last.Leave(0)
@@ -98,59 +114,3 @@ func TestEachCountedKindHasItsOwnLimitAndGetsItsPlacesBack(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyWhatALongLineCannotServeInTimeIsRefused(t *testing.T) {
-	const cores, brief = 4, 100 * time.Microsecond
-	// run puts a statement of each user in line, twice over, and counts the refusals.
-	run := func(users []string, stall time.Duration) map[string]int {
-		var mutex sync.Mutex
-		refused := map[string]int{}
-		synctest.Test(t, func(*testing.T) {
-			scheduler := cpu.New(cores, steadyRuntime{cpu.RealRuntime()})
-			c, line := New(1, cores, sched.New(), scheduler), scheduler.Line()
-			defer line.Dismiss()
-			for range 2 {
-				var all sync.WaitGroup
-				jobs := make([]*cpu.Job, len(users))
-				for i, user := range users {
-					all.Add(1)
-					jobs[i] = &cpu.Job{User: user, Run: func() {
-						defer all.Done()
-						defer jobs[i].Done()
-						late := jobs[i].Waited >= LateFrom && c.Admit(new(Ticket), Work{Kind: LateStatement}) != nil
-						if time.Sleep(stall); !late {
-							time.Sleep(brief)
-							return
-						}
-						mutex.Lock()
-						refused[user]++
-						mutex.Unlock()
-						time.Sleep(brief / 4)
-					}}
-				}
-				line.Add(jobs, false)
-				all.Wait()
-				synctest.Wait()
-			}
-		})
-		return refused
-	}
-	jobsOf := func(user string, count int) []string { return slices.Repeat([]string{user}, count) }
-	const inTime = int(LateFrom / brief * cores)
-	if refused := run(jobsOf("a", inTime), 0); len(refused) > 0 {
-		t.Errorf("of a burst that could be served, %v were refused", refused)
-	}
-	if refused := run(jobsOf("a", crowdedPerCore), time.Second); len(refused) > 0 {
-		t.Errorf("of few slow statements, %v were refused", refused)
-	}
-	refused := run(slices.Concat(jobsOf("flood", 10*inTime), jobsOf("modest", 100)), 0)
-	if flood := refused["flood"] / 2; flood < 4*inTime || flood > 5*inTime || refused["modest"] > 0 {
-		t.Errorf("%v were refused", refused)
-	}
-}
-
-// steadyRuntime has no collector, and no other work to yield to.
-type steadyRuntime struct{ cpu.Runtime }
-
-func (steadyRuntime) Yield()           {}
-func (steadyRuntime) Collecting() bool { return false }

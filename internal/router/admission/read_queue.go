@@ -1,18 +1,14 @@
 package admission
 
 import (
-	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// MaxBacklog is the wait above which a node refuses cheap reads.
-	// The estimate is noisy, so it must first have been that high for burstLength, unless it is
-	// four times as high.
-	MaxBacklog  = 250 * time.Millisecond
-	burstLength = 100 * time.Millisecond
+	// MaxBacklog is the wait from which a queue of scans stands. One that is hopeless is overloaded at once.
+	MaxBacklog = 250 * time.Millisecond
 	// Whatever they cost, a core takes at least minServing of them, and at most maxServing.
 	minServing, maxServing = 96, 2048
 	// A user with fewer than modestShare of them is not the cause of a backlog, and is let in.
@@ -36,11 +32,10 @@ type readQueue struct {
 	work, interval time.Duration
 	// lastLeft is the last departure, or 0 if it left no queue.
 	lastLeft time.Duration
-	// fullSince is when reads began to find the backlog too long, or 0.
-	fullSince time.Duration
+	overload
 
-	// queued is the backlog, and refused the time of the last refusal.
-	queued, refused atomic.Int64
+	// queued is the backlog.
+	queued atomic.Int64
 }
 
 func newReadQueue(cores int) readQueue {
@@ -48,11 +43,16 @@ func newReadQueue(cores int) readQueue {
 }
 
 // enter reports whether there is room for one more. If so, leave or stepAside follows.
-func (g *readQueue) enter(now time.Duration, user string) bool {
+func (g *readQueue) enter(now time.Duration, user string, behindAt time.Duration) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.held >= g.most || g.congestedLocked(now) && g.byUser[user] >= modestShare {
-		g.refused.Store(int64(now))
+	var backlog time.Duration
+	if g.held >= g.least {
+		backlog = g.backlog()
+	}
+	overloaded := g.lasts(now, backlog, MaxBacklog, g.held, behindAt) || backlog >= hopeless
+	if g.held >= g.most || overloaded && g.byUser[user] >= modestShare {
+		g.refusedAt = now
 		return false
 	}
 	g.addLocked(user, 1)
@@ -64,16 +64,6 @@ func (g *readQueue) join(user string) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.addLocked(user, 1)
-}
-
-func (g *readQueue) congestedLocked(now time.Duration) bool {
-	backlog := g.backlog()
-	if backlog < MaxBacklog || g.held < g.least {
-		g.fullSince = 0
-		return false
-	}
-	g.fullSince = cmp.Or(g.fullSince, now)
-	return now-g.fullSince >= burstLength || backlog >= 4*MaxBacklog || g.refusedAfter(now-MaxBacklog)
 }
 
 // leave ends a read that worked for so long.
@@ -119,17 +109,6 @@ func (g *readQueue) overhead() time.Duration {
 		return 0
 	}
 	return g.interval - g.work/time.Duration(g.slots)
-}
-
-func (g *readQueue) refusedAfter(moment time.Duration) bool {
-	return g.refused.Load() > int64(max(moment, 0))
-}
-
-// pressed reports whether the read queue is halfway to refusing.
-func (g *readQueue) pressed() bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.backlog() >= MaxBacklog/2 && g.held >= g.least
 }
 
 func addTo(counts map[string]int, user string, count int) {

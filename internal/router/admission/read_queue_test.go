@@ -9,7 +9,7 @@ func TestAReadQueueTakesABurstAndThenBoundsTheWait(t *testing.T) {
 	const cost = time.Millisecond
 	g, now := newReadQueue(1), time.Second
 	fill := func() (wait time.Duration) {
-		for g.enter(now, "") {
+		for g.enter(now, "", 0) {
 		}
 		return time.Duration(g.held) * cost
 	}
@@ -24,7 +24,7 @@ func TestAReadQueueTakesABurstAndThenBoundsTheWait(t *testing.T) {
 	serve(g.held)
 	burst := fill()
 	serve(g.held - minServing)
-	g.refused.Store(int64(now))
+	g.refusedAt = now
 	if lasting := fill(); unmeasured != maxServing*cost || !near(burst, 4*MaxBacklog) || !near(lasting, MaxBacklog) {
 		t.Errorf("the read queue took %v of reads before it knew their cost, then %v at once, and %v in an overload", unmeasured, burst, lasting)
 	}
@@ -34,7 +34,7 @@ func TestHiccupsDoNotMakeAReadQueueRefuseAShortQueue(t *testing.T) {
 	g, now := newReadQueue(3), time.Second
 	for i := range 2000 {
 		now += 20 * time.Microsecond
-		if !g.enter(now, "") {
+		if !g.enter(now, "", 0) {
 			t.Fatalf("read %d was refused, with a backlog of %v", i, g.backlog())
 		}
 		if i >= 1000 && i%200 == 0 {
@@ -47,11 +47,11 @@ func TestHiccupsDoNotMakeAReadQueueRefuseAShortQueue(t *testing.T) {
 func TestAStallDoesNotFillAReadQueue(t *testing.T) {
 	g := newReadQueue(1)
 	for range 2 * minServing {
-		g.enter(time.Second, "")
+		g.enter(time.Second, "", 0)
 	}
 	g.leave(time.Second, 0, "")
 	g.leave(time.Minute, time.Minute, "")
-	if !g.enter(time.Minute, "") {
+	if !g.enter(time.Minute, "", 0) {
 		t.Errorf("after one long pause the backlog is thought to be %v", g.backlog())
 	}
 }
@@ -59,9 +59,9 @@ func TestAStallDoesNotFillAReadQueue(t *testing.T) {
 func TestOneUsersBacklogDoesNotShutOthersOut(t *testing.T) {
 	g := newReadQueue(1)
 	g.work = time.Millisecond
-	for g.enter(time.Second, "reports") {
+	for g.enter(time.Second, "reports", 0) {
 	}
-	if g.held >= maxServing || !g.enter(time.Second, "panel") {
+	if g.held >= maxServing || !g.enter(time.Second, "panel", 0) {
 		t.Errorf("with %d reads of one user, another was refused", g.held)
 	}
 }

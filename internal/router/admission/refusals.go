@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"errors"
+	"strconv"
 	"sync"
 	"time"
 
@@ -26,7 +27,7 @@ const (
 
 // Overloaded returns the error that says that a node is.
 func Overloaded(node topology.NodeID) *sqlstate.Error {
-	return sqlstate.Errorf(sqlstate.Overloaded, "node %d is overloaded; try again", node)
+	return &sqlstate.Error{Code: sqlstate.Overloaded, Message: "node " + strconv.FormatUint(uint64(node), 10) + " is overloaded; try again"}
 }
 
 // Shed counts a refusal, and returns its error. Besides Admit, it is for admitted work that an overload has made run out of time.

@@ -26,6 +26,7 @@ import (
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 // Config is what an Asker needs from the node around it.
@@ -104,8 +105,8 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 	}
 	// Each page of a costly query may be cheap, and its statement's own part may be most of it.
 	expected := task.Resemble(job.Query.Cost)
-	job.Query.Costly = expected >= cpu.CappedWork
-	if err = a.config.Admission.Admit(&job.Ticket, admission.Work{Kind: admission.Read, User: job.Query.User, Cost: expected, Worked: job.Query.Worked}); err == nil {
+	job.Query.Costly, job.Query.Begun = expected >= cpu.CappedWork, deadline.Of(ctx).Begun() && a.NewestCatalog().ClusterVersion >= version.V7
+	if err = a.config.Admission.Admit(&job.Ticket, admission.Work{Kind: admission.Read, User: job.Query.User, Cost: expected, Worked: job.Query.Worked, Begun: job.Query.Begun}); err == nil {
 		defer job.Ticket.Leave(0)
 		stats, err = a.gather(ctx, &job, read.Own)
 		a.reads.Add(1)

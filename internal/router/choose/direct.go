@@ -169,7 +169,7 @@ func (d *direct) cheapest(r *Read, choice *Choice, except topology.NodeID, sprea
 		if member.Node == except || r.Tried.has(member.Node, r.key()) || d.isDown(r.Request, member.Node, &seen, false) {
 			continue
 		}
-		if !r.Query.Heavy && seen.Congested(r.Now) && d.Peers.Full(member.Node, r.Now, work > 0 && work < cpu.CheapWork/2) {
+		if !r.Query.Heavy && !r.Query.Begun && seen.Congested(r.Now) && d.Peers.Full(member.Node, r.Now, work > 0 && work < cpu.CheapWork/2) {
 			choice.Full = member.Node
 			continue
 		}

@@ -56,6 +56,9 @@ func (d Deadline) Long() bool {
 	return d.request == nil || d.request.Worked.Load() >= int64(LongWork)
 }
 
+// Begun reports whether the request's reads are part of work that has begun.
+func (d Deadline) Begun() bool { return d.request != nil && d.request.Begun.Load() }
+
 // Worked returns how long the request has worked.
 func (d Deadline) Worked() time.Duration {
 	if d.request == nil {

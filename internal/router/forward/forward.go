@@ -42,7 +42,7 @@ func (f *Forwarder) Read(ctx context.Context, request *protocol.ReadRequest, rep
 	sheet := deadline.Of(ctx)
 	began, worked := f.Scheduler.Now(), sheet.Worked()
 	var ticket admission.Ticket
-	err := f.Admission.Admit(&ticket, admission.Work{Kind: admission.Read, User: request.User})
+	err := f.Admission.Admit(&ticket, admission.Work{Kind: admission.Read, User: request.User, Begun: request.Begun})
 	if err == nil {
 		err = f.gather(ctx, request, reply)
 		ticket.Leave(0)

@@ -92,6 +92,8 @@ type Query struct {
 	Cost cpu.CostKey
 	// Costly says that the query is, over all its parts, or that its like have been.
 	Costly bool
+	// Begun is that of admission.Work. It needs version.V7, and is a last byte that is sent only if it is set.
+	Begun bool
 	// Depth is the number of relays that the read has passed.
 	Depth uint8
 	// Stamp is 0 if a relay is to read the clock.
@@ -133,6 +135,9 @@ func (m *ReadRequest) Append(dst []byte) []byte {
 	for _, asked := range m.Pieces {
 		dst = wire.AppendUint(keys.AppendSpan(dst, asked.Span), asked.Generation)
 	}
+	if m.Begun {
+		dst = wire.AppendBool(dst, true)
+	}
 	return dst
 }
 
@@ -149,6 +154,7 @@ func (m *ReadRequest) Decode(body []byte) error {
 	for i := range m.Pieces {
 		m.Pieces[i] = Piece{Span: keys.ReadSpan(&in), Generation: in.Uint()}
 	}
+	m.Begun = in.Len() > 0 && in.Bool()
 	return in.Err()
 }
 

@@ -202,7 +202,7 @@ func (s *serving) enter() bool {
 }
 
 func (s *serving) admit(cost time.Duration) error {
-	work := admission.Work{Kind: admission.Scan, User: s.query.User, Cost: cost, Worked: s.query.Worked}
+	work := admission.Work{Kind: admission.Scan, User: s.query.User, Cost: cost, Worked: s.query.Worked, Begun: s.query.Begun}
 	if cost > 0 {
 		work.Age = s.server.now() - s.arrived
 	}

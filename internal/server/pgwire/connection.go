@@ -200,7 +200,9 @@ func (c *connection) dispatch(message pgproto3.FrontendMessage) {
 		c.sendError("ERROR", err)
 		c.skipping = true
 		// The client may be waiting on a Flush, which is about to be skipped.
-		_ = c.flush()
+		if _, isSync := c.peeked.(*pgproto3.Sync); !isSync {
+			_ = c.flush()
+		}
 	}
 }
 
@@ -295,8 +297,8 @@ func (c *connection) Read(into []byte) (int, error) {
 		c.session.Received(prefetched)
 		c.session.NoteInput(c.raw.InputTimes())
 		if job := &c.raw.Job; job.Waited >= admission.LateFrom {
+			c.session.MarkLate(job.Waited)
 			job.Waited = 0
-			c.session.MarkLate()
 		}
 	}
 	return n, err
