@@ -103,7 +103,11 @@ func (d *orderDesk) drawDevice(due fleet.Time) (int, *orderBook) {
 // keep the number of open orders where it started.
 func (d *orderDesk) drawChange(device int, book *orderBook, due fleet.Time) string {
 	plantName, lineName, deviceName := d.fleet.Names(d.fleet.LineOf(device), device)
-	where := fmt.Sprintf("WHERE plant = '%s' AND line = '%s' AND device = '%s' AND id =", plantName, lineName, deviceName)
+	where := fmt.Sprintf("WHERE plant = '%s' AND line = '%s' AND device = '%s'", plantName, lineName, deviceName)
+	if share := d.Workload.WorkOrders.EquipmentShare; share > 0 && d.random.Float64() < share {
+		return fmt.Sprintf("UPDATE equipment SET vendor = 'vendor-%d', installed_at = '%s' %s", d.random.IntN(4)+1, due.UTC().Format(time.RFC3339), where)
+	}
+	where += " AND id ="
 	openPerDevice := d.Workload.WorkOrders.PerDevice * d.Workload.WorkOrders.OpenShare
 	opening, priority := openPerDevice/(1+openPerDevice), d.random.IntN(5)+1
 	switch draw := d.random.Float64(); {

@@ -119,7 +119,7 @@ func (w *Workload) validate() error {
 			"writes: a share must be from 0 to 1, and so must copy_share and insert_share together"),
 		require(writes.Interval >= 10*time.Millisecond, "writes: interval must be at least 10ms"),
 		require(writes.Jitter >= 0 && writes.Preload >= 0 && writes.ClockSkew >= 0, "writes: jitter, preload and clock_skew must not be negative"),
-		require(isShare(writes.GzipShare) && isShare(orders.OpenShare) && isShare(orders.HotShare) && isShare(hot.Share) &&
+		require(isShare(writes.GzipShare) && isShare(orders.OpenShare) && isShare(orders.HotShare) && isShare(orders.EquipmentShare) && isShare(hot.Share) &&
 			isShare(outage.Plants) && isShare(w.Dashboards.PreparedShare) && isShare(w.Dashboards.RoundShare), "a share must be from 0 to 1"),
 		require(outage.Plants == 0 || outage.Length > 0 && outage.Every > outage.Length && (outage.CatchUp == 0 || outage.CatchUp > 1),
 			"outage: every must exceed length, and catch_up must be 0 or exceed 1"),

@@ -110,6 +110,8 @@ type WorkOrders struct {
 	OpenShare        float64 `toml:"open_share"`
 	ChangesPerSecond float64 `toml:"changes_per_second"`
 	HotShare         float64 `toml:"hot_share"`
+	// EquipmentShare of the changes are to the device's row of equipment.
+	EquipmentShare float64 `toml:"equipment_share"`
 	// Queued draws hot devices by their popularity, and makes a change wait for the earlier ones
 	// to its device. Otherwise a device that is busy is passed over.
 	Queued bool `toml:"queued"`
