@@ -240,12 +240,12 @@ func (p *plant) scanOrders(b *testing.B) {
 	}
 	check(b, save(p.Range))
 	p.Forget(p.stamp)
-	visit := func(batch scan.Batch) error { return batch.ScanRows(ordersTable, func(scan.Rows) bool { return true }) }
+	visit := func(batch scan.Batch) error {
+		return batch.ScanRows(scan.AllRows(ordersTable), func(scan.Rows) bool { return true })
+	}
 	b.ReportAllocs()
 	for b.Loop() {
-		g := pick(p.random, p.groups.Overlapping(p.lineSpan(0)))
-		g.Rows.Changed(ordersTable, 7, len(g.Current().Names), p.stamp, p.store.nextChange())
-		p.publish()
+		put(pick(p.random, p.devices[:lineDevices]), int(p.stamp))
 		p.read(b, p.lineSpan(0), visit)
 	}
 }

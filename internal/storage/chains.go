@@ -176,8 +176,12 @@ func (c *changer) Put(id keyspace.RowID, chain *rows.Chain, changed topology.Sta
 		}
 	}
 	a.group.Occupied = false
-	a.group.Rows.Changed(id.Table, a.device, len(a.group.Current().Names), changed, c.number)
 	c.chain = chain.Append(c.chain[:0])
+	row := rows.Change{Table: id.Table, Device: a.device, Devices: len(a.group.Current().Names), Key: id.Key, Chain: chain, From: changed, Stamp: c.stamp, Number: c.number}
+	if !rowtxn.HasPacks(c.r.tables, id.Table) && !rowtxn.HoldsPack(chain) {
+		row.Encoded = c.chain
+	}
+	c.r.store.rowCache.Changed(&a.group.Rows, &row)
 	key, encoded := c.arena.Keep(c.diskKey(id, a.group.Shelf), c.chain)
 	c.r.rows.Set(key, encoded)
 	c.r.limitRows()

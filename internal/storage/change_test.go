@@ -280,7 +280,7 @@ func TestLargeTableStreamsAndStaysOutOfMemory(t *testing.T) {
 	view := openAt(r, 1)
 	next, pieces := int64(0), 0
 	check(t, view.Batches(func(b scan.Batch) error {
-		return b.ScanRows(ordersTable, func(rows scan.Rows) bool {
+		return b.ScanRows(scan.AllRows(ordersTable), func(rows scan.Rows) bool {
 			for _, n := range rows.Columns[0].Ints {
 				next++
 				if n != next-1 {
@@ -296,7 +296,7 @@ func TestLargeTableStreamsAndStaysOutOfMemory(t *testing.T) {
 		t.Fatalf("%d rows came in %d pieces", next, pieces)
 	}
 	check(t, save(r))
-	if len(r.published.Load().rows.Overlay()) != 0 || r.groups[0].Rows.Get(ordersTable, 1, 2) != nil {
+	if len(r.published.Load().rows.Overlay()) != 0 || hasTable(r, 1, 2) {
 		t.Fatal("the table is still in memory")
 	}
 }

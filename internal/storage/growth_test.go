@@ -75,7 +75,7 @@ func countRejected(t *testing.T, r *Range, stamp topology.Stamp, text string) (c
 	view := openAt(r, stamp)
 	defer view.Close()
 	check(t, view.Batches(func(b scan.Batch) error {
-		return b.ScanRows(rejectedTable, func(piece scan.Rows) bool {
+		return b.ScanRows(scan.AllRows(rejectedTable), func(piece scan.Rows) bool {
 			for i := range piece.Device {
 				if piece.Columns[catalog.ValueColumn].Get(i).Text() == text {
 					count++

@@ -132,7 +132,7 @@ func deviceOf(b scan.Batch, device int32) keys.Key {
 
 func readTable(view scan.View, table catalog.TableID) (all []deviceRow, err error) {
 	err = view.Batches(func(b scan.Batch) error {
-		return b.ScanRows(table, func(rows scan.Rows) bool {
+		return b.ScanRows(scan.AllRows(table), func(rows scan.Rows) bool {
 			for i, device := range rows.Device {
 				row := make([]types.Value, len(rows.Columns))
 				for c := range row {

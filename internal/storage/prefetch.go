@@ -4,6 +4,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/prefetch"
+	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
 )
@@ -71,7 +72,7 @@ func (r *reading) prefetch(groups []*group.Group) {
 		}
 	}
 	for i := 0; (r.rows || r.derivedCount > 0) && i < len(groups); i++ {
-		groups[i].Rows.Prefetch(r.rows)
+		groups[i].Rows.Prefetch(rows.Links, r.rows)
 	}
 	series.PrefetchForRead(columns, r.from, r.need)
 	for _, read := range r.derived[:r.derivedCount] {

@@ -143,7 +143,7 @@ func (w *world) verifyRejected(view *View) {
 				note(wanted, r.row)
 			}
 		}
-		err := b.ScanKeys(rejectedTable, []int32{0}, []scan.KeyRange{{From: key(times.From), End: key(times.To)}}, w.random.IntN(2) == 0, func(piece scan.Rows) bool {
+		err := b.ScanKeys(scan.RowRead{Table: rejectedTable, Columns: scan.AllColumns, Devices: []int32{0}}, []scan.KeyRange{{From: key(times.From), End: key(times.To)}}, w.random.IntN(2) == 0, func(piece scan.Rows) bool {
 			for i, device := range piece.Device {
 				if row := make([]types.Value, len(piece.Columns)); device == 0 {
 					for c := range row {

@@ -9,7 +9,6 @@ import (
 func (b *batch) addSpilled(builder *rows.Builder, device int32, id keyspace.RowID) error {
 	from, end := id.SpilledAt(b.view.stamp+1).DiskKey(b.group.Shelf), id.SpilledAt(noStamp).DiskKey(b.group.Shelf)
 	return b.view.scanChains(from, end, func(_, chain []byte) (bool, error) {
-		_, err := builder.Add(device, chain)
-		return false, err
+		return false, builder.AddSpilled(device, []byte(id.Key), chain)
 	})
 }

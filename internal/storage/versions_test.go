@@ -150,7 +150,7 @@ func TestScanKeysReadsOnlyItsRanges(t *testing.T) {
 	for _, backward := range []bool{false, true} {
 		var pieces [][]int64
 		check(t, view.Batches(func(b scan.Batch) error {
-			return b.ScanKeys(ordersTable, []int32{0}, ranges, backward, func(rows scan.Rows) bool {
+			return b.ScanKeys(scan.RowRead{Table: ordersTable, Columns: scan.AllColumns, Devices: []int32{0}}, ranges, backward, func(rows scan.Rows) bool {
 				pieces = append(pieces, slices.Clone(rows.Columns[0].Ints))
 				return true
 			})
@@ -170,9 +170,9 @@ func TestATableThatKeepsBeingSoughtIsCached(t *testing.T) {
 	view := openAt(r, 1)
 	defer view.Close()
 	lookups := 0
-	for ; r.groups[0].Rows.Get(ordersTable, 1, 1) == nil && lookups < 10_000; lookups++ {
+	for ; !hasTable(r, 1, 1) && lookups < 10_000; lookups++ {
 		check(t, view.Batches(func(b scan.Batch) error {
-			return b.ScanKeys(ordersTable, []int32{0}, []scan.KeyRange{{From: "00007", End: "00008"}}, true, func(scan.Rows) bool { return true })
+			return b.ScanKeys(scan.RowRead{Table: ordersTable, Columns: scan.AllColumns, Devices: []int32{0}}, []scan.KeyRange{{From: "00007", End: "00008"}}, true, func(scan.Rows) bool { return true })
 		}))
 	}
 	if lookups < 100 || lookups > 1000 {

@@ -8,41 +8,46 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/rows"
-	"shoal/internal/values/catalog"
 )
 
-// ScanKeys uses the cache if that is current, or if many devices are read. Otherwise it seeks,
-// since after any write a large table would have to be read whole to be cached again.
-func (b *batch) ScanKeys(table catalog.TableID, devices []int32, ranges []scan.KeyRange, backward bool, visit func(scan.Rows) bool) error {
-	cache, count := &b.group.Rows, len(b.layout.Names)
-	if len(devices) > 1 && !cache.Large(table) {
-		return b.ScanRows(table, visit)
+// ScanKeys uses the cache if that has the device with little patching, or if many devices are read. Otherwise it seeks.
+func (b *batch) ScanKeys(read scan.RowRead, ranges []scan.KeyRange, backward bool, visit func(scan.Rows) bool) error {
+	cache := &b.group.Rows
+	if len(read.Devices) > 1 && !cache.Large(read.Table, read.Columns) {
+		return b.ScanRows(read, visit)
 	}
-	if err := b.view.checkTable(table); err != nil {
+	if err := b.view.checkTable(read.Table); err != nil {
 		return err
 	}
-	var scratch [scan.MaxBatchDevices]rows.Validity
-	base, valid := cache.Base(table, count, scratch[:0])
-	if only := b.first + int(devices[0]); len(devices) == 1 && base != nil && valid[only].Holds(b.view.stamp) {
-		b.visitCached(base, only, only+1, visit)
-		return nil
+	l, only := b.ledger(read.Table), b.first+int(read.Devices[0])
+	t := tableWith(l, read.Columns)
+	if t != nil && len(read.Devices) == 1 {
+		// A changed device may come in several pieces, which would be in the wrong order for a backward read.
+		const mostPatchedRows = 256
+		if !l.Between(t.Stamp(), b.view.stamp, read.Columns).Has(only) || !backward && t.Count(only) <= mostPatchedRows {
+			return b.visitLedger(l, read, only, only+1, visit)
+		}
 	}
-	size, err := b.seekKeys(table, devices, ranges, backward, visit)
-	if err != nil || cache.Large(table) || base != nil && base.NewerThan(b.view.stamp) {
+	size, err := b.seekKeys(read, ranges, backward, visit)
+	if err != nil || !b.mayBuild(l, read) {
 		return err
 	}
 	const seekBytes = 512
-	if worth := cache.NoteSeeks(size + seekBytes*len(devices)*len(ranges)); worth > 0 {
-		_, err = b.buildGroup(table, base, valid, min(worth, cachedBytes))
+	if t != nil {
+		if b.view.stamp > t.Stamp() && t.NoteDetours(1+size/seekBytes) {
+			_, err = b.patchGroup(l, read.Table)
+		}
+	} else if worth := cache.NoteSeeks(size + seekBytes*len(read.Devices)*len(ranges)); worth > 0 {
+		_, err = b.buildGroup(l, read, min(worth, cachedBytes))
 	}
 	return err
 }
 
 // seekKeys returns the size of the rows that it read.
-func (b *batch) seekKeys(table catalog.TableID, devices []int32, ranges []scan.KeyRange, backward bool, visit func(scan.Rows) bool) (size int, err error) {
+func (b *batch) seekKeys(read scan.RowRead, ranges []scan.KeyRange, backward bool, visit func(scan.Rows) bool) (size int, err error) {
 	runs := func(yield func(keyRun) bool) {
-		for _, device := range devices {
-			prefix := slices.Clip(b.devicesRun(table, int(device), int(device)+1).from)
+		for _, device := range read.Devices {
+			prefix := slices.Clip(b.devicesRun(read.Table, int(device), int(device)+1).from)
 			for _, r := range ranges {
 				if r.From < r.End && !yield(keyRun{append(prefix, r.From...), append(prefix, r.End...)}) {
 					return
@@ -51,24 +56,25 @@ func (b *batch) seekKeys(table catalog.TableID, devices []int32, ranges []scan.K
 		}
 	}
 	if backward {
-		return b.visitRunsBackward(table, slices.Collect(runs), visit)
+		return b.visitRunsBackward(read, slices.Collect(runs), visit)
 	}
-	size, _, err = b.visitRuns(table, runs, visit)
+	size, _, err = b.visitRuns(read, runs, visit)
 	return size, err
 }
 
 // visitRunsBackward reads ever longer stretches from the end, each of them forward.
-func (b *batch) visitRunsBackward(table catalog.TableID, runs []keyRun, visit func(scan.Rows) bool) (size int, _ error) {
+func (b *batch) visitRunsBackward(read scan.RowRead, runs []keyRun, visit func(scan.Rows) bool) (size int, _ error) {
 	const mostRows = 1024
-	count := 2
+	builder, count := rows.NewBuilder(read.Columns, b.view.stamp, b.view.known), 2
+	defer builder.Release()
 	for _, run := range slices.Backward(runs) {
 		for !bytes.Equal(run.from, run.end) {
 			start, err := b.view.keyBefore(run, count)
 			if err != nil {
 				return size, err
 			}
-			builder := rows.NewBuilder(table, b.end-b.first, b.view.stamp, b.view.known)
-			if _, err := b.addRows(builder, table, keyRun{start, run.end}, math.MaxInt); err != nil {
+			builder.Reset()
+			if _, err := b.addRows(builder, read.Table, keyRun{start, run.end}, math.MaxInt); err != nil {
 				return size, err
 			}
 			size += builder.Bytes()

@@ -81,19 +81,19 @@ func (l *wholeLine) enter(position int) *batch {
 
 func (l *wholeLine) Skip() { l.view.batch.rest = l.view.batch.rest[len(l.Groups)-1:] }
 
-func (l *wholeLine) RowVersions(table catalog.TableID, out []uint64) {
+func (l *wholeLine) RowVersions(read scan.RowRead, out []uint64) {
 	clear(out)
-	if l.view.checkTable(table) != nil {
+	if l.view.checkTable(read.Table) != nil {
 		return
 	}
-	for links := range rows.VersionLinks {
+	for links := range rows.Links {
 		for _, g := range l.Groups {
-			g.Rows.PrefetchVersions(links)
+			g.Rows.Prefetch(links, false)
 		}
 	}
 	for i, g := range l.Groups {
-		if t := g.Rows.Get(table, l.view.stamp, int(l.Sizes[i])); t != nil {
-			out[i] = t.Version()
+		if ledger := g.Rows.Ledger(read.Table, l.view.stamp, int(l.Sizes[i])); ledger != nil {
+			out[i] = ledger.Version(l.view.stamp, read.Columns)
 		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// WarmRows caches some tables' rows of the devices that have sensors, as of a closed stamp, while the cache is under half full. After
-// a load or a start, the first joins would otherwise all read them at once. Any goroutine may call it, and calling it often is cheap.
+// WarmRows caches the columns that joins have read of some tables, for the devices that have sensors, as of a closed stamp, while the cache is
+// under half full. Each line's first join would otherwise wait for them. Any goroutine may call it, and calling it often is cheap.
 func (r *Range) WarmRows(task *cpu.Task, stamp topology.Stamp, isRowTable func(catalog.TableID) bool) error {
 	v, err := r.Open(Read{Span: r.span, Stamp: stamp, Task: task})
 	if err != nil {
@@ -34,11 +34,18 @@ func (r *Range) WarmRows(task *cpu.Task, stamp topology.Stamp, isRowTable func(c
 }
 
 // warmRows leaves a table alone if a reader need only patch it.
-func (b *batch) warmRows(table catalog.TableID) error {
-	cache, devices := &b.group.Rows, len(b.layout.Names)
-	if 2*cache.Holding(table, b.view.stamp, devices) >= devices || cache.Large(table) || b.view.store.rowCache.IsHalfFull() {
-		return nil
+func (b *batch) warmRows(table catalog.TableID) (err error) {
+	budget := &b.view.store.rowCache
+	columns, joined := budget.Joined(table)
+	read, l := scan.RowRead{Table: table, Columns: columns}, b.group.Rows.Peek(table, b.view.stamp, len(b.layout.Names))
+	switch {
+	case !joined:
+	case tableWith(l, columns) != nil:
+		if l.IsFarBehind(b.view.stamp) {
+			_, err = b.patchGroup(l, table)
+		}
+	case !budget.IsHalfFull() && b.mayBuild(l, read):
+		_, err = b.buildGroup(l, read, cachedBytes)
 	}
-	_, err := b.buildGroup(table, nil, nil, cachedBytes)
 	return err
 }

@@ -1,16 +1,22 @@
 package scan
 
-import "shoal/internal/values/catalog"
-
-// DerivingBatch is a Batch that keeps what queries compute from a table's rows, for as long as
-// those rows stay the same. A Batch need not be one.
+// DerivingBatch is a Batch that keeps what queries compute from a table's rows, and knows which
+// devices have changed since. A Batch need not be one.
 type DerivingBatch interface {
 	Batch
-	// Derived returns the value that was kept under a key for all the batch's rows of a table. If
-	// there is none, wanted says whether it has been asked for often enough to compute and keep.
-	Derived(table catalog.TableID, key DerivedKey) (value DerivedValue, wanted bool)
+	// Derived returns what was kept under a key for some columns of all the batch's rows.
+	Derived(read RowRead, key DerivedKey) Derived
 	// KeepDerived offers an immutable value that takes some bytes.
-	KeepDerived(table catalog.TableID, key DerivedKey, value DerivedValue, bytes int)
+	KeepDerived(read RowRead, key DerivedKey, value DerivedValue, bytes int)
+}
+
+// Derived is what a batch has under a key.
+type Derived struct {
+	// Value is right for all devices but those in Stale.
+	Value DerivedValue
+	Stale DeviceSet
+	// Wanted says that a missing value has been asked for often enough to compute and keep.
+	Wanted bool
 }
 
 // DerivedValue is what was computed from some rows.

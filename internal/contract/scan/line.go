@@ -21,8 +21,8 @@ type Line interface {
 	Batch(position int) Batch
 	// Skip keeps the view from visiting the others.
 	Skip()
-	// RowVersions sets out[i] to a number that is the same only for the same rows of a table in batch i, or to 0.
-	RowVersions(table catalog.TableID, out []uint64)
+	// RowVersions sets out[i] to a number that is the same only for the same result of a read in batch i, or to 0.
+	RowVersions(read RowRead, out []uint64)
 	// Derived returns the last value that was kept under a key for these very devices, or nil. It may be of other rows.
 	Derived(key DerivedKey) DerivedValue
 	// KeepDerived offers an immutable value that takes some bytes.

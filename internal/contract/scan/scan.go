@@ -14,7 +14,6 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/types"
 )
 
 // ErrHistoryMissing means that the replica does not hold the asked window yet.
@@ -64,11 +63,11 @@ type Batch interface {
 	// ScanRows visits a row table's rows in primary key order, in pieces of bounded
 	// size, until visit returns false. A piece is valid only during its visit, and
 	// may end inside a device.
-	ScanRows(table catalog.TableID, visit func(Rows) bool) error
-	// ScanKeys is ScanRows for a reader that needs only some devices' rows with keys in
-	// some ranges. Both lists are in order. It may visit other rows too. If backward is set,
+	ScanRows(read RowRead, visit func(Rows) bool) error
+	// ScanKeys is ScanRows for a reader that needs only the rows with keys in
+	// some ranges, which are in order. The read must list its devices. If backward is set,
 	// there is one device, and the pieces come last first, each still in key order.
-	ScanKeys(table catalog.TableID, devices []int32, ranges []KeyRange, backward bool, visit func(Rows) bool) error
+	ScanKeys(read RowRead, ranges []KeyRange, backward bool, visit func(Rows) bool) error
 	// Sensors returns the sensor names of a series table, in order. A sensor's
 	// number is its position here. A device need not have every sensor.
 	Sensors(table catalog.TableID) []string
@@ -98,25 +97,6 @@ type Batch interface {
 	// the batch or near it. That may be above the view's.
 	LastCorrections(into map[catalog.TableID]topology.Stamp) error
 }
-
-// Rows is a batch's rows of one table, in columns.
-type Rows struct {
-	// Device holds each row's device number.
-	Device []int32
-	// Columns follows the table's columns. Rows stored before a column was added
-	// lack it: Width says how many columns each row has, and is nil when all have
-	// len(Columns).
-	Columns []types.Vector
-	Width   []uint16
-}
-
-// KeyRange is the row keys, as catalog.Table.Key encodes them, from From up to End.
-type KeyRange struct {
-	From, End string
-}
-
-// AfterKeys is above every row key.
-const AfterKeys = "\xff"
 
 // Window is the times from From to To, both included, in Unix microseconds.
 type Window struct {

@@ -213,7 +213,7 @@ func (f *fusion) readVersions(line scan.Line) {
 	batches, _ := line.Size()
 	f.versions = column.Resized(f.versions, len(f.joins)*batches)
 	for i, j := range f.joins {
-		line.RowVersions(j.devices.shared.table, f.versions[i*batches:][:batches])
+		line.RowVersions(j.devices.shared.read, f.versions[i*batches:][:batches])
 	}
 }
 

@@ -227,8 +227,17 @@ func (d *deviceJoin) marked(all []int32) []int32 {
 type joinBuild join
 
 func (j *join) build() error {
+	j.startBuild()
+	return j.finishBuild()
+}
+
+func (j *join) startBuild() {
 	j.stored.reset()
 	j.chains = chains{heads: j.own.heads, links: j.own.links[:0]}
+}
+
+// finishBuild adds the right side's rows to those that are stored, and links them all.
+func (j *join) finishBuild() error {
 	count := 1
 	if j.table != nil {
 		j.table.Reset()

@@ -16,10 +16,12 @@ import (
 )
 
 // sharedSide lets all the queries of one plan share the right side of a join by device. Storage
-// keeps it beside a batch's rows, so a change costs one query the work for one batch.
+// keeps it for each batch, and says which devices have changed since. So a change costs one query the work for one device.
 type sharedSide struct {
-	table catalog.TableID
+	read scan.RowRead
 	planKey
+	// stale and fresh are for keepFresh.
+	stale, fresh []int32
 }
 
 // planKey stands for a part of a plan, and the values of its parameters.
@@ -148,7 +150,7 @@ func newSharedSide(n *plan.Join) *sharedSide {
 		Node: func(n plan.Node) {
 			switch n := n.(type) {
 			case *plan.RowScan:
-				s.table, scans = n.Table, scans+1
+				s.read, scans = scan.RowRead{Table: n.Table, Columns: columnsRead(n)}, scans+1
 			case *plan.Filter, *plan.Project, *plan.Aggregate, *plan.DistinctOn:
 			default:
 				pure = false
@@ -165,7 +167,7 @@ func newSharedSide(n *plan.Join) *sharedSide {
 // source returns the current batch, with s.key set, or nil if the side cannot be shared in this run.
 func (s *sharedSide) source(x *execution) scan.DerivingBatch {
 	r := x.replica
-	if s == nil || len(r.names) < 2 || r.cutoffs.of(s.table) != catalog.NoCutoff || !s.settle(x) {
+	if s == nil || len(r.names) < 2 || r.cutoffs.of(s.read.Table) != catalog.NoCutoff || !s.settle(x) {
 		return nil
 	}
 	batch, _ := r.batch.(scan.DerivingBatch)
@@ -180,28 +182,53 @@ func (j *join) buildOnDevices() error {
 	if batch == nil {
 		return j.build()
 	}
-	value, wanted := batch.Derived(shared.table, shared.key)
-	if side, ok := value.(*builtSide); ok {
+	found := batch.Derived(shared.read, shared.key)
+	side, _ := found.Value.(*builtSide)
+	if side != nil && found.Stale.IsEmpty() {
 		j.chains = side.chains
 		j.stored.show(side.vectors, side.rows)
 		j.devices.side = side
 		return nil
 	}
-	if !wanted {
+	if side == nil && !found.Wanted {
 		return j.build()
 	}
 	devices := replica.devices
 	replica.devices = replica.all
-	err := j.build()
+	j.startBuild()
+	if side != nil {
+		replica.devices = j.keepFresh(side, found.Stale)
+	}
+	err := j.finishBuild()
 	replica.devices = devices
 	if err != nil {
 		// The cause may be a row of a device that this query does not read.
 		return j.build()
 	}
 	side, bytes := newBuiltSide(j)
-	batch.KeepDerived(shared.table, shared.key, side, bytes)
+	batch.KeepDerived(shared.read, shared.key, side, bytes)
 	j.devices.side = side
 	return nil
+}
+
+// keepFresh stores the rows that an earlier side has of the devices that are not stale, and returns the other devices.
+func (j *join) keepFresh(side *builtSide, stale scan.DeviceSet) []int32 {
+	s := j.devices.shared
+	s.stale, s.fresh = s.stale[:0], s.fresh[:0]
+	for device, row := range side.heads {
+		if stale.Has(device) {
+			s.stale = append(s.stale, int32(device))
+			continue
+		}
+		for ; row != none; row = side.links[row] {
+			s.fresh, j.links = append(s.fresh, row), append(j.links, int32(device))
+		}
+	}
+	for i := 0; i < len(side.vectors) && len(s.fresh) > 0; i++ {
+		column.Append(j.stored.vectors[i], &side.vectors[i], s.fresh)
+	}
+	j.stored.n = len(s.fresh)
+	return s.stale
 }
 
 // show makes the store hold n rows of other vectors, without copying them, until it is reset.

@@ -133,9 +133,7 @@ func visitUnexpired(piece scan.Rows, cutoff int64, backward bool, visit func(sca
 		slices.Reverse(runs)
 	}
 	for _, bounds := range runs {
-		run, from, to := piece, bounds[0], bounds[1]
-		run.Device, run.Columns = piece.Device[from:to], plan.Map(piece.Columns, func(v types.Vector) types.Vector { return v.Slice(from, to) })
-		if !visit(run) {
+		if !visit(piece.Slice(bounds[0], bounds[1], nil)) {
 			return false
 		}
 	}

@@ -18,7 +18,9 @@ type rowScan struct {
 	filter *deviceFilter
 	key    keyColumns
 	fields []*field
-	keys   *rowKeys
+	// columns are those of the fields and the key.
+	columns scan.Columns
+	keys    *rowKeys
 	// devices and ranges are what the current run reads. ranges is nil for all keys.
 	devices []int32
 	ranges  []scan.KeyRange
@@ -35,6 +37,7 @@ type field struct {
 
 func (b builder) rowScan(n *plan.RowScan) operator {
 	s := &rowScan{x: b.x, node: n, filter: b.deviceFilter(n.Devices), key: keyColumns{replica: b.x.replica, set: n.Devices}}
+	s.columns = columnsRead(n)
 	s.keys, s.filter.retrier = b.rowKeys(n), b.retrier() && retrier(!n.Backward)
 	s.visit = func(piece scan.Rows) bool {
 		s.err = s.pushPiece(&piece)
@@ -44,6 +47,29 @@ func (b builder) rowScan(n *plan.RowScan) operator {
 		return s.err == nil
 	}
 	return s
+}
+
+// columnsRead returns the stored columns that a scan needs.
+func columnsRead(n *plan.RowScan) (columns scan.Columns) {
+	for _, position := range n.Key {
+		columns |= scan.Column(position)
+	}
+	for _, f := range n.Fields {
+		if f.Position == plan.ShapePosition {
+			return scan.AllColumns
+		}
+		columns |= scan.Column(f.Position)
+	}
+	return columns
+}
+
+// read returns what the scan needs of some devices.
+func (s *rowScan) read(devices []int32) scan.RowRead {
+	read := scan.RowRead{Table: s.node.Table, Columns: s.columns, Devices: devices}
+	if s.x.replica.cutoffs.of(s.node.Table) != catalog.NoCutoff {
+		read.Columns |= scan.Column(catalog.ReceivedColumn)
+	}
+	return read
 }
 
 func (s *rowScan) column(c plan.Column) *types.Vector {
@@ -80,9 +106,9 @@ func (s *rowScan) pushChosen(next sink) (err error) {
 	}
 	switch {
 	case s.ranges == nil:
-		err = s.x.replica.batch.ScanRows(s.node.Table, visit)
+		err = s.x.replica.batch.ScanRows(s.read(s.devices), visit)
 	case len(s.ranges) > 0:
-		err = s.x.replica.batch.ScanKeys(s.node.Table, s.devices, s.ranges, s.node.Backward, visit)
+		err = s.x.replica.batch.ScanKeys(s.read(s.devices), s.ranges, s.node.Backward, visit)
 	}
 	return cmp.Or(err, s.err)
 }
@@ -99,7 +125,7 @@ func (s *rowScan) unexpired(visit func(scan.Rows) bool) func(scan.Rows) bool {
 func (s *rowScan) devicesWithRows(devices []int32) ([]int32, error) {
 	var found [scan.MaxBatchDevices]bool
 	var stopped error
-	err := s.x.replica.batch.ScanKeys(s.node.Table, devices, allKeys, false, s.unexpired(func(piece scan.Rows) bool {
+	err := s.x.replica.batch.ScanKeys(s.read(devices), allKeys, false, s.unexpired(func(piece scan.Rows) bool {
 		for _, device := range piece.Device {
 			found[device] = true
 		}

@@ -5,143 +5,119 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"weak"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/prefetch"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
 
-// Cache keeps the newest Table of each row table for one group of devices. Readers
-// fill it, and the writer tells it of changes. Any goroutine may call it. The zero
+// Cache keeps a Ledger for each row table that is read in one group of devices. Readers
+// fill it, and the applier hands it each changed row. Any goroutine may call it. The zero
 // Cache is empty.
 type Cache struct {
-	tables atomic.Pointer[[]*Table]
-	used   atomic.Bool
+	ledgers atomic.Pointer[[]Ledger]
+	// used says of each part that it has been read since its last turn in the Budget.
+	used   [parts]atomic.Bool
 	misses atomic.Uint32
 	// sought is the cost of the reads by key that have gone to the disk since a table was last kept.
 	sought atomic.Int64
 
 	// mu is taken after Budget.mu.
 	mu sync.Mutex
-	// unlisted is the number of the group's latest change that is not in recent.
-	unlisted uint64
-	// recent lets a table that was read before these changes be kept. It is nil until one has
-	// come too late, and again once it is full.
-	recent []change
-	// large lists the tables that were found too large to keep.
-	large []catalog.TableID
+	// latest is the number of the last command that changed the group's rows.
+	latest uint64
+	// large lists what was found too large to keep.
+	large []largeTable
 
-	// charge is nil unless the Budget counts the cache. Budget.mu guards it.
-	charge *charge
+	// charges has those that the Budget counts. Budget.mu guards it.
+	charges [parts]*charge
 }
 
-const maxRecent = 256
-
-// change says that a table is different from a stamp on, in one of a group's devices.
-type change struct {
-	number          uint64
-	stamp           topology.Stamp
-	id              catalog.TableID
-	device, devices int32
+type largeTable struct {
+	id      catalog.TableID
+	columns scan.Columns
 }
 
-func (c change) mark(t *Table) {
-	switch {
-	case t.id != c.id:
-	case len(t.valid) == int(c.devices):
-		t.endAt(c.stamp, int(c.device), int(c.device)+1)
-	default:
-		// The table numbers its devices differently.
-		t.endAt(c.stamp, 0, len(t.valid))
-	}
-}
-
-func (c *Cache) all() []*Table {
-	if tables := c.tables.Load(); tables != nil {
-		return *tables
+func (c *Cache) all() []Ledger {
+	if ledgers := c.ledgers.Load(); ledgers != nil {
+		return *ledgers
 	}
 	return nil
 }
 
-// Get returns the table as it is at a stamp while the group has that many devices,
-// or nil.
-func (c *Cache) Get(id catalog.TableID, stamp topology.Stamp, devices int) *Table {
-	for _, t := range c.all() {
-		if t.id == id && t.from <= stamp && uint64(stamp) < t.until.Load() && int(t.devices) == devices {
-			if !c.used.Load() {
-				c.used.Store(true)
-			}
-			return t
+func (c *Cache) find(id catalog.TableID) *Ledger {
+	all := c.all()
+	for i := range all {
+		if all[i].id == id {
+			return &all[i]
 		}
 	}
 	return nil
 }
 
-// Prefetch starts to load the tables, and if asked the headers of their columns.
-func (c *Cache) Prefetch(columns bool) {
-	for _, t := range c.all() {
-		prefetch.Value(t)
-		if columns {
-			prefetch.Slice(t.Columns)
-		}
+// replaceLocked makes l the ledger of a table, or removes that if l is nil.
+func (c *Cache) replaceLocked(id catalog.TableID, l *Ledger) {
+	all := append(make([]Ledger, 0, len(c.all())), c.all()...)
+	if all = slices.DeleteFunc(all, func(kept Ledger) bool { return kept.id == id }); l != nil {
+		all = append(all, *l)
+	}
+	c.ledgers.Store(&all)
+}
+
+func (c *Cache) touch(p part) {
+	if !c.used[p].Load() {
+		c.used[p].Store(true)
 	}
 }
 
-// VersionLinks is the length of the chain of pointers that Get follows.
-const VersionLinks = 4
+// Peek returns the ledger that serves a closed stamp while the group has that many devices, or nil.
+func (c *Cache) Peek(id catalog.TableID, stamp topology.Stamp, devices int) *Ledger {
+	if l := c.find(id); l != nil && l.floor <= stamp && int(l.devices) == devices {
+		return l
+	}
+	return nil
+}
 
-// PrefetchVersions starts to load the link after so many. Doing that for many caches in turn overlaps their misses.
-func (c *Cache) PrefetchVersions(links int) {
+// Ledger is Peek for a reader, which keeps the ledger from being evicted.
+func (c *Cache) Ledger(id catalog.TableID, stamp topology.Stamp, devices int) *Ledger {
+	l := c.Peek(id, stamp, devices)
+	if l != nil {
+		c.touch(ledgerPart)
+	}
+	return l
+}
+
+// UseTables keeps the ledgers' tables from being evicted.
+func (c *Cache) UseTables() { c.touch(tablePart) }
+
+// IsAhead reports whether a table at a stamp, with that many devices, would be too old to keep.
+func (c *Cache) IsAhead(id catalog.TableID, stamp topology.Stamp, devices int) bool {
+	l := c.find(id)
+	return l != nil && (int(l.devices) > devices || int(l.devices) == devices && l.floor != forever && l.floor > stamp)
+}
+
+// Links is the length of the chain of pointers that a reader follows to a ledger's contents.
+const Links = 4
+
+// Prefetch starts to load the link after so many. Doing that for many caches in turn overlaps their misses.
+func (c *Cache) Prefetch(links int, tables bool) {
 	switch links {
 	case 0:
-		prefetch.Value(&c.tables)
+		prefetch.Value(&c.ledgers)
 	case 1:
-		prefetch.Value(c.tables.Load())
+		prefetch.Value(c.ledgers.Load())
 	case 2:
 		prefetch.Slice(c.all())
 	default:
-		for _, t := range c.all() {
-			prefetch.Value(&t.until)
-		}
-	}
-}
-
-// Base returns the table that is kept while the group has that many devices, or nil. It sets
-// valid, which must be empty, to the stamps at which each device's rows in it can be used as they are.
-func (c *Cache) Base(id catalog.TableID, devices int, valid []Validity) (*Table, []Validity) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, t := range c.all() {
-		if t.id == id && len(t.valid) == devices {
-			c.used.Store(true)
-			valid = append(valid, t.valid...)
-			for _, intent := range t.Intents {
-				valid[intent.Device] = Validity{}
-			}
-			return t, valid
-		}
-	}
-	return nil, valid
-}
-
-// Holding counts those of a group's devices whose rows at a stamp are kept. It is no use of the table.
-func (c *Cache) Holding(id catalog.TableID, stamp topology.Stamp, devices int) (count int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, t := range c.all() {
-		if t.id != id || len(t.valid) != devices {
-			continue
-		} else if uint64(stamp) < t.until.Load() {
-			return devices
-		}
-		for _, valid := range t.valid {
-			if valid.Holds(stamp) {
-				count++
+		all := c.all()
+		for i := range all {
+			l := &all[i]
+			if prefetch.Slice(l.changes[max(len(l.changes)-1, 0):]); tables && l.Table != nil {
+				prefetch.Value(l.Table)
 			}
 		}
 	}
-	return count
 }
 
 // NoteMiss counts a read of a few devices that went to the disk. It reports whether there have
@@ -166,154 +142,117 @@ func (c *Cache) NoteSeeks(bytes int) (worth int) {
 	return int(after)
 }
 
-// Changed notes that a table is different from a stamp on, in one of the group's devices.
-// Change numbers rise. It must be called before readers can see the change.
-func (c *Cache) Changed(id catalog.TableID, device, devices int, stamp topology.Stamp, number uint64) {
+// Large reports whether some columns of a table are too large to keep, by what SetLarge has noted.
+func (c *Cache) Large(id catalog.TableID, columns scan.Columns) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	latest := change{number, stamp, id, int32(device), int32(devices)}
-	if c.recent != nil && len(c.recent) < maxRecent {
-		c.recent = append(c.recent, latest)
-	} else {
-		c.recent, c.unlisted = nil, number
-	}
-	for _, t := range c.all() {
-		latest.mark(t)
-	}
+	return slices.ContainsFunc(c.large, func(l largeTable) bool { return l.id == id && columns.Covers(l.columns) })
 }
 
-// Large reports what SetLarge last noted.
-func (c *Cache) Large(id catalog.TableID) bool {
+// SetLarge notes whether some columns of a table are too large to keep.
+func (c *Cache) SetLarge(id catalog.TableID, columns scan.Columns, large bool) {
+	const mostNotes = 16
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.Contains(c.large, id)
-}
-
-// SetLarge notes whether a table is too large to keep.
-func (c *Cache) SetLarge(id catalog.TableID, large bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.large = slices.DeleteFunc(c.large, func(other catalog.TableID) bool { return other == id })
+	c.large = slices.DeleteFunc(c.large, func(l largeTable) bool {
+		return l.id == id && (l.columns == columns || !large && columns.Covers(l.columns))
+	})
 	if large {
-		c.large = append(c.large, id)
+		c.large = append(c.large[max(len(c.large)+1-mostNotes, 0):], largeTable{id, columns})
 	}
 }
 
-// catchUp tells t of the changes after the given number, and reports whether they are all known.
-func (c *Cache) catchUp(t *Table, number uint64) bool {
-	if c.unlisted > number {
-		if c.recent == nil {
-			c.recent = []change{}
-		}
+// Change is a row that a command has changed.
+type Change struct {
+	Table catalog.TableID
+	// Device is the row's among the group's Devices, and Key is its key within that.
+	Device, Devices int
+	Key             string
+	// Chain is the new one. Encoded is nil if that may be a pack, or part of one.
+	Chain   *Chain
+	Encoded []byte
+	// The chain differs from the old one at stamps from From on.
+	From topology.Stamp
+	// Stamp and Number are the command's. Numbers rise.
+	Stamp  topology.Stamp
+	Number uint64
+}
+
+// note lists a change, and reports whether the cache has a ledger for it.
+func (c *Cache) note(row *Change) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.latest = row.Number
+	old := c.find(row.Table)
+	if old == nil {
 		return false
 	}
-	for _, missed := range c.recent {
-		if missed.number > number {
-			missed.mark(t)
-		}
+	// An intent counts as open up to the command that ends it, since a reader below that may have left it out.
+	listed := change{from: row.From, to: max(row.Stamp, row.Chain.Stamp()), columns: scan.AllColumns}
+	if row.Chain.Locked {
+		listed.from, listed.to = min(row.From, row.Chain.Intent.Stamp), forever
+	} else if row.From == row.Stamp && row.Chain.Stamp() == row.Stamp && row.Encoded != nil {
+		listed.columns = row.Chain.lastChanged()
+	}
+	l := *old
+	l.add(listed.of(int32(row.Device), row.Key, row.Chain, row.Encoded))
+	// Only a recovery changes rows at a stamp that has been read.
+	if int(l.devices) != row.Devices || l.Table != nil && l.Table.stamp >= row.Stamp || l.derived.reaches(row.Stamp) || !l.trim(row.Stamp) {
+		c.replaceLocked(row.Table, nil)
+	} else {
+		c.replaceLocked(row.Table, &l)
 	}
 	return true
 }
 
-// put keeps t, which was read after the change of that number, unless it cannot catch up or
-// a newer one is kept.
-func (c *Cache) put(t *Table, number uint64) {
+// expect has changes listed from now on.
+func (c *Cache) expect(id catalog.TableID, devices int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.sought.Store(0)
-	tables := c.all()
-	newer := func(kept *Table) bool { return kept.id == t.id && kept.until.Load() > t.until.Load() }
-	if c.catchUp(t, number) && !slices.ContainsFunc(tables, newer) {
-		tables = append(slices.DeleteFunc(slices.Clone(tables), func(kept *Table) bool { return kept.id == t.id }), t)
-		c.tables.Store(&tables)
+	if l := c.find(id); l == nil || int(l.devices) < devices {
+		c.replaceLocked(id, &Ledger{id: id, devices: int32(devices), floor: forever, unlisted: c.latest, derived: new(derivedSet)})
 	}
 }
 
-func (c *Cache) bytes() (bytes int) {
-	for _, kept := range c.all() {
-		const overheadBytes = 3 << 10
-		bytes += overheadBytes + kept.bytes + kept.derived.bytes()
-	}
-	return bytes
-}
-
-// Budget bounds the memory of many caches. It implements memory.Cache. Any goroutine may call it.
-type Budget struct {
-	mu                    sync.Mutex
-	limitBytes, usedBytes int
-	// queue holds the caches that are charged. They are emptied from its front, but
-	// one that was used since its last turn goes to the back.
-	queue []*charge
-
-	constants constants
-}
-
-// IsHalfFull compares what is held with the limit.
-func (b *Budget) IsHalfFull() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return 2*b.usedBytes >= b.limitBytes
-}
-
-// charge is a cache's place in a Budget. It must not keep the cache alive: that lies within
-// its group, so the readings of every group that left the node would stay in memory too.
-type charge struct {
-	cache weak.Pointer[Cache]
-	bytes int
-}
-
-// Put offers c a table that was built from the changes up to the given number, and is not shared yet.
-func (b *Budget) Put(c *Cache, t *Table, number uint64) {
-	b.constants.share(t)
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	c.put(t, number)
-	b.chargeLocked(c)
-}
-
-// chargeLocked counts what c holds now, and makes room for it.
-func (b *Budget) chargeLocked(c *Cache) {
-	bytes := c.bytes()
-	if bytes == 0 {
+// put keeps t, unless a better one is kept. Its chains were as new as the command with the given number. whole is its builder if that read them all.
+func (c *Cache) put(id catalog.TableID, t *Table, whole *Builder, number uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	old := c.find(id)
+	if old == nil || int(old.devices) != len(t.starts)-1 {
 		return
 	}
-	if c.charge == nil {
-		c.charge = &charge{cache: weak.Make(c)}
-		b.queue = append(b.queue, c.charge)
+	// A change that the ledger missed may have ended one of the table's intents.
+	l, missed := *old, old.unlisted > number
+	if missed && len(t.Intents) > 0 || l.floor == forever && (whole == nil || missed || !l.open(whole)) || t.stamp < l.floor {
+		return
 	}
-	b.usedBytes += bytes - c.charge.bytes
-	c.charge.bytes = bytes
-	b.makeRoomLocked()
+	if kept := l.Table; kept == nil || t.columns.Covers(kept.columns) && (t.columns != kept.columns || t.stamp > kept.stamp) {
+		l.Table = t
+		c.sought.Store(0)
+		c.replaceLocked(id, &l)
+	}
 }
 
-// Bytes returns about how much the caches hold.
-func (b *Budget) Bytes() int64 {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return int64(b.usedBytes)
+// drop forgets a part of each ledger.
+func (c *Cache) drop(p part) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var rest []Ledger
+	for i, all := 0, c.all(); p == tablePart && i < len(all); i++ {
+		rest = append(rest, all[i])
+		rest[i].Table = nil
+	}
+	c.ledgers.Store(&rest)
 }
 
-// SetLimit bounds Bytes.
-func (b *Budget) SetLimit(bytes int64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.limitBytes = int(bytes)
-	b.makeRoomLocked()
-}
-
-func (b *Budget) makeRoomLocked() {
-	for spared := 0; b.usedBytes > b.limitBytes; {
-		oldest := b.queue[0]
-		b.queue[0], b.queue = nil, b.queue[1:]
-		if cache := oldest.cache.Value(); cache != nil {
-			if cache.used.Swap(false) && spared < len(b.queue) {
-				b.queue = append(b.queue, oldest)
-				spared++
-				continue
-			}
-			cache.tables.Store(nil)
-			cache.charge = nil
+func (c *Cache) bytes() (bytes [parts]int) {
+	all := c.all()
+	for i := range all {
+		if bytes[ledgerPart] += all[i].bytes(); all[i].Table != nil {
+			const overheadBytes = 2 << 10
+			bytes[tablePart] += overheadBytes + all[i].Table.bytes
 		}
-		b.usedBytes -= oldest.bytes
 	}
+	return bytes
 }

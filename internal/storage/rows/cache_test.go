@@ -4,60 +4,107 @@ import (
 	"testing"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/command"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
 
-// tableAt builds a table of one row that changed at stamps 10 and 20.
-func tableAt(t *testing.T, stamp topology.Stamp) *Table {
-	row := types.AppendRow(nil, []types.Value{types.NewInt(1)})
-	chain := Chain{Versions: []Version{{Stamp: 10, Row: row}, {Stamp: 20, Row: row}}}
-	b := NewBuilder(1, 1, stamp, nil)
-	if _, err := b.Add(0, chain.Append(nil)); err != nil {
-		t.Fatal(err)
-	}
-	return b.Finish()
+func rowOf(values ...types.Value) []byte { return types.AppendRow(nil, values) }
+
+// oneRow is a table of one row in a group of one device, with its cache.
+type oneRow struct {
+	t      *testing.T
+	budget *Budget
+	cache  Cache
+	chain  Chain
+	number uint64
 }
 
-func TestCachedTableServesOnlyItsStamps(t *testing.T) {
-	budget, cache := Budget{limitBytes: 1 << 20}, new(Cache)
-	expect := func(first, end topology.Stamp) {
-		t.Helper()
-		for stamp := range topology.Stamp(40) {
-			if got, want := cache.Get(1, stamp, 1) != nil, stamp >= first && stamp < end; got != want || cache.Get(1, stamp, 2) != nil {
-				t.Fatalf("a hit at stamp %d is %v, want %v", stamp, got, want)
+func newOneRow(t *testing.T, budget *Budget) *oneRow {
+	r := &oneRow{t: t, budget: budget}
+	r.set(10, types.NewInt(1), types.NewInt(1))
+	return r
+}
+
+func (r *oneRow) set(stamp topology.Stamp, values ...types.Value) {
+	r.chain.Add(Version{Stamp: stamp, Row: rowOf(values...)})
+	r.changed(stamp, stamp)
+}
+
+func (r *oneRow) changed(from, stamp topology.Stamp) {
+	r.number++
+	r.budget.Changed(&r.cache, &Change{Table: 1, Devices: 1, Chain: &r.chain, Encoded: r.chain.Append(nil), From: from, Stamp: stamp, Number: r.number})
+}
+
+// startRead returns the end of a read of the whole table.
+func (r *oneRow) startRead(stamp topology.Stamp) (finish func()) {
+	encoded, number := r.chain.Append(nil), r.number
+	return func() {
+		r.budget.Expect(&r.cache, 1, 1)
+		b := NewLastingBuilder(scan.AllColumns, stamp, false)
+		defer b.Release()
+		if _, err := b.Add(0, nil, encoded); err != nil {
+			r.t.Fatal(err)
+		}
+		r.budget.Put(&r.cache, 1, 1, b, true, number)
+	}
+}
+
+func (r *oneRow) ledger(stamp topology.Stamp) *Ledger { return r.cache.Ledger(1, stamp, 1) }
+
+func (r *oneRow) firstColumn(stamp topology.Stamp) types.Value {
+	b := NewBuilder(scan.Column(0), stamp, nil)
+	defer b.Release()
+	if done, err := b.Patch(r.ledger(stamp), 0, 0); !done || err != nil {
+		r.t.Fatalf("the row at %d is not patched: %v", stamp, err)
+	}
+	piece, _ := b.Piece()
+	return piece.Columns[0].Get(0)
+}
+
+func TestAChangeMattersOnlyToItsColumnsAndAcrossItsStamp(t *testing.T) {
+	r := newOneRow(t, &Budget{limitBytes: 1 << 20})
+	r.startRead(15)()
+	r.set(20, types.NewInt(1), types.NewInt(2))
+	l := r.ledger(15)
+	if r.ledger(9) != nil || r.cache.Ledger(1, 15, 2) != nil {
+		t.Error("the ledger serves what it does not know")
+	}
+	for stamp := topology.Stamp(10); stamp < 30; stamp++ {
+		for position, want := range []bool{false, stamp >= 20} {
+			columns := scan.Column(position)
+			if l.Between(15, stamp, columns).Has(0) != want || (l.Version(15, columns) != l.Version(stamp, columns)) != want {
+				t.Errorf("that column %d differs at %d should be %v", position, stamp, want)
 			}
 		}
 	}
-	budget.Put(cache, tableAt(t, 15), 0)
-	expect(10, 20)
-	budget.Put(cache, tableAt(t, 25), 0)
-	budget.Put(cache, tableAt(t, 15), 0)
-	expect(20, 40)
-	cache.Changed(1, 0, 1, 30, 1)
-	budget.Put(cache, tableAt(t, 25), 0)
-	expect(20, 30)
 }
 
-// A busy node's readers are always overtaken by a change. If their tables were never kept, each
-// would have more to read than the last.
-func TestTableThatAChangeOvertookIsKeptUpToThatChange(t *testing.T) {
-	budget, cache, kept := Budget{limitBytes: 1 << 20}, new(Cache), 0
-	const readers = 3 * maxRecent
-	for number := range uint64(readers) {
-		stamp := topology.Stamp(100 + 10*number)
-		built := tableAt(t, stamp)
-		cache.Changed(1, 0, 1, stamp+5, number+1)
-		budget.Put(cache, built, number)
-		if cache.Get(1, stamp+4, 1) == built {
-			kept++
-		}
-		if _, valid := cache.Base(1, 1, nil); cache.Get(1, stamp+5, 1) != nil || len(valid) > 0 && valid[0].Holds(stamp+5) {
-			t.Fatalf("table %d is used past the change that overtook it", number)
+// A busy node's readers are always overtaken by a change.
+func TestTableThatAChangeOvertookIsKeptAndPatched(t *testing.T) {
+	r := newOneRow(t, &Budget{limitBytes: 1 << 20})
+	for stamp := topology.Stamp(20); stamp <= 30; stamp += 10 {
+		finish := r.startRead(stamp - 5)
+		r.set(stamp, types.NewInt(int64(stamp)))
+		if finish(); (r.ledger(stamp) != nil) != (stamp == 30) {
+			t.Fatal("only the second reader's ledger has listed the change that overtook it")
 		}
 	}
-	if kept < readers-3 {
-		t.Fatalf("%d of %d tables were kept", kept, readers)
+	if before, after := r.firstColumn(29), r.firstColumn(30); before.Int() != 20 || after.Int() != 30 {
+		t.Errorf("the row was %v, and then %v", before, after)
+	}
+}
+
+func TestTableWithAnIntentIsNotKeptByALedgerThatMissedItsEnd(t *testing.T) {
+	r := newOneRow(t, &Budget{limitBytes: 1 << 20})
+	r.chain.Locked, r.chain.Intent = true, Version{Stamp: 20, Row: rowOf(types.NewInt(2))}
+	r.changed(20, 20)
+	slow := r.startRead(30)
+	r.chain.Resolve(command.Decision{Outcome: command.Committed, Stamp: 25})
+	r.changed(20, 31)
+	r.startRead(29)()
+	if slow(); r.firstColumn(30).Int() != 2 {
+		t.Error("the commit is lost")
 	}
 }
 
@@ -65,54 +112,65 @@ type someValue struct{}
 
 func (someValue) Prefetch() {}
 
-func TestDerivedValuesAreKeptOnceAskedTwiceAndCharged(t *testing.T) {
-	budget, cache, table := Budget{limitBytes: 1 << 20}, new(Cache), tableAt(t, 25)
-	budget.Put(cache, table, 0)
-	key, before := scan.DerivedKey{Plan: t, Args: "open", Hash: 7}, budget.usedBytes
-	if _, wanted := table.Derived(key); wanted {
+func TestDerivedValuesAreKeptOnceAskedTwiceAndOutliveTheirTable(t *testing.T) {
+	budget := &Budget{limitBytes: 1 << 20}
+	r := newOneRow(t, budget)
+	r.startRead(25)()
+	key, before, read := scan.DerivedKey{Plan: t, Args: "open", Hash: 7}, budget.Bytes(), scan.AllRows(1)
+	find := func(key scan.DerivedKey) scan.Derived { return r.ledger(25).Derived(read.Columns, key, 25) }
+	if find(key).Wanted {
 		t.Error("a key is wanted at first sight")
 	}
-	if _, wanted := table.Derived(key); !wanted {
+	if !find(key).Wanted {
 		t.Error("a key that came again is not wanted")
 	}
-	budget.KeepDerived(cache, table, key, someValue{}, 1000)
-	if value, _ := table.Derived(key); value != (someValue{}) || budget.usedBytes != before+1000 {
-		t.Errorf("got %v, at a charge of %d", value, budget.usedBytes-before)
+	budget.KeepDerived(&r.cache, r.ledger(25), read, key, 25, someValue{}, 100)
+	if got := find(key).Value; got != (someValue{}) || budget.Bytes() != before+100 {
+		t.Errorf("got %v, at a charge of %d", got, budget.Bytes()-before)
 	}
-	if value, _ := table.Derived(scan.DerivedKey{Plan: t, Args: "closed", Hash: 7}); value != nil {
-		t.Errorf("another key with the same hash found %v", value)
+	if got := find(scan.DerivedKey{Plan: t, Args: "closed", Hash: 7}).Value; got != nil {
+		t.Errorf("another key with the same hash found %v", got)
+	}
+	if budget.SetLimit(budget.Bytes() - 1); r.ledger(25).Table != nil || find(key).Value == nil {
+		t.Error("the table was not evicted alone")
+	}
+	if budget.SetLimit(0); r.ledger(25) != nil || budget.Bytes() != 0 {
+		t.Errorf("%d bytes are left", budget.Bytes())
 	}
 }
 
 func TestBudgetKeepsWhatIsInUse(t *testing.T) {
-	var one Cache
-	one.put(tableAt(t, 25), 0)
-	budget, caches := Budget{limitBytes: 4 * one.bytes()}, make([]Cache, 50)
-	for i := range caches {
-		budget.Put(&caches[i], tableAt(t, 25), 0)
-		if caches[0].Get(1, 25, 1) == nil {
-			t.Fatalf("the busy table was dropped at step %d", i)
+	budget := &Budget{limitBytes: 1 << 20}
+	busy := newOneRow(t, budget)
+	busy.startRead(25)()
+	limit := 6 * budget.Bytes()
+	budget.SetLimit(limit)
+	for i := range 50 {
+		busy.cache.UseTables()
+		newOneRow(t, budget).startRead(25)()
+		if l := busy.ledger(25); l == nil || l.Table == nil || budget.Bytes() > limit {
+			t.Fatalf("at step %d, with %d bytes, the busy ledger is %v", i, budget.Bytes(), l)
 		}
 	}
-	kept := 0
-	for i := range caches {
-		kept += len(caches[i].all())
-	}
-	if kept != 4 {
-		t.Fatalf("%d tables are kept, want 4", kept)
+}
+
+func TestChangesThatNobodyReadsTakeBoundedMemory(t *testing.T) {
+	budget := &Budget{limitBytes: 1 << 30}
+	r := newOneRow(t, budget)
+	r.startRead(15)()
+	for stamp := topology.Stamp(20); stamp < 20*mostChanges; stamp++ {
+		r.chain.Prune(stamp - 1)
+		if r.set(stamp, types.NewInt(int64(stamp))); budget.Bytes() > mostChangeBytes {
+			t.Fatalf("the cache has %d bytes at %d", budget.Bytes(), stamp)
+		}
 	}
 }
 
 // A recovery can give a column's position to one of another type, if no row is left with the first.
 func TestAColumnDoesNotKeepTheKindOfRowsThatAreGone(t *testing.T) {
-	want := types.NewText("new")
-	chain := Chain{Versions: []Version{{Stamp: 30, Row: types.AppendRow(nil, []types.Value{want})}}}
-	b := NewBuilder(1, 1, 35, nil)
-	b.Rebase(tableAt(t, 25))
-	if _, err := b.Add(0, chain.Append(nil)); err != nil {
-		t.Fatal(err)
-	}
-	if got := b.Finish().Columns[0].Get(0); got != want {
-		t.Errorf("read %v, want %v", got, want)
+	r, want := newOneRow(t, &Budget{limitBytes: 1 << 20}), types.NewText("new")
+	r.startRead(25)()
+	if r.set(30, want); r.firstColumn(35) != want {
+		t.Errorf("read %v, want %v", r.firstColumn(35), want)
 	}
 }

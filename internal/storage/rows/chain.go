@@ -9,10 +9,13 @@
 package rows
 
 import (
+	"bytes"
 	"slices"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 	"shoal/internal/values/wire"
 )
 
@@ -133,6 +136,38 @@ func (c *Chain) Stamp() topology.Stamp {
 		return 0
 	}
 	return c.Versions[len(c.Versions)-1].Stamp
+}
+
+// SpilledAbove returns the stamp below which the row must be read from spilled chains, or 0.
+func (c *Chain) SpilledAbove() topology.Stamp {
+	if !c.Spilled || len(c.Versions) == 0 {
+		return 0
+	}
+	return c.Versions[0].Stamp
+}
+
+// lastChanged returns the columns in which the newest version may differ from the one before.
+func (c *Chain) lastChanged() (columns scan.Columns) {
+	n := len(c.Versions)
+	if n < 2 || len(c.Versions[n-2].Row) == 0 || len(c.Versions[n-1].Row) == 0 {
+		return scan.AllColumns
+	}
+	old, now := wire.NewReader(c.Versions[n-2].Row), wire.NewReader(c.Versions[n-1].Row)
+	width := old.Count()
+	if now.Count() != width {
+		return scan.AllColumns
+	}
+	next := func(in *wire.Reader) []byte {
+		from := *in
+		types.SkipValue(in)
+		return from.Take(from.Len() - in.Len())
+	}
+	for i := range width {
+		if !bytes.Equal(next(&old), next(&now)) {
+			columns |= scan.Column(i)
+		}
+	}
+	return columns
 }
 
 // Add makes v the newest version.

@@ -6,12 +6,13 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
 )
 
 const (
-	// A table keeps up to derivedValues of at most mostDerivedBytes.
+	// A ledger keeps up to derivedValues of at most mostDerivedBytes.
 	derivedValues, mostDerivedBytes = 16, 32 << 10
-	// rememberedMisses is how many keys a table can tell that it has missed before.
+	// rememberedMisses is how many keys a ledger can tell that it has missed before.
 	rememberedMisses = 16
 )
 
@@ -26,61 +27,84 @@ type derivedSet struct {
 type derived struct {
 	key   scan.DerivedKey
 	value scan.DerivedValue
+	// stamp is any at which the value is right.
+	stamp atomic.Uint64
 	bytes int
 }
 
-// Derived is scan.DerivingBatch.Derived.
-func (t *Table) Derived(key scan.DerivedKey) (value scan.DerivedValue, wanted bool) {
-	set := &t.derived
+// Derived is scan.DerivingBatch.Derived, at a stamp that the ledger serves.
+func (l *Ledger) Derived(columns scan.Columns, key scan.DerivedKey, stamp topology.Stamp) (found scan.Derived) {
+	set := l.derived
 	for i := range set.hashes {
 		if set.hashes[i].Load() != key.Hash {
 			continue
 		}
-		if d := set.values[i].Load(); d != nil && d.key == key {
-			return d.value, false
+		d := set.values[i].Load()
+		if d == nil || d.key != key {
+			continue
 		}
+		kept := topology.Stamp(d.stamp.Load())
+		if kept < l.floor {
+			return scan.Derived{Wanted: true}
+		}
+		found = scan.Derived{Value: d.value, Stale: l.Between(kept, stamp, columns)}
+		// A value stays above the floor for as long as it is used.
+		if last := len(l.changes) - 1; found.Stale.IsEmpty() && stamp > kept && last >= 0 && l.changes[last].reach > kept {
+			d.stamp.Store(uint64(stamp))
+		}
+		return found
 	}
-	return nil, set.missed[key.Hash%rememberedMisses].Swap(key.Hash) == key.Hash
+	return scan.Derived{Wanted: set.missed[key.Hash%rememberedMisses].Swap(key.Hash) == key.Hash}
 }
 
 // PrefetchDerived starts to load a table's value whose key has that hash.
 func (c *Cache) PrefetchDerived(id catalog.TableID, hash uint32) {
-	for _, t := range c.all() {
-		for i := 0; t.id == id && i < derivedValues; i++ {
-			if d := t.derived.values[i].Load(); d != nil && t.derived.hashes[i].Load() == hash {
-				d.value.Prefetch()
-				return
-			}
+	l := c.find(id)
+	for i := 0; l != nil && i < derivedValues; i++ {
+		if d := l.derived.values[i].Load(); d != nil && l.derived.hashes[i].Load() == hash {
+			d.value.Prefetch()
+			return
 		}
 	}
 }
 
-// KeepDerived is scan.DerivingBatch.KeepDerived, for a table in c.
-func (b *Budget) KeepDerived(c *Cache, t *Table, key scan.DerivedKey, value scan.DerivedValue, bytes int) {
+// KeepDerived is scan.DerivingBatch.KeepDerived, for a value at a stamp that a ledger in c serves.
+func (b *Budget) KeepDerived(c *Cache, l *Ledger, read scan.RowRead, key scan.DerivedKey, stamp topology.Stamp, value scan.DerivedValue, bytes int) {
 	if bytes > mostDerivedBytes {
 		return
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	set, place := &t.derived, rand.IntN(derivedValues)
+	set, place := l.derived, rand.IntN(derivedValues)
 	for i := range set.values {
-		if d := set.values[i].Load(); d == nil || d.key == key {
+		d := set.values[i].Load()
+		if d != nil && d.key == key && d.stamp.Load() > uint64(stamp) {
+			return
+		} else if d == nil || d.key == key {
 			place = i
 			break
 		}
 	}
-	set.values[place].Store(&derived{key, value, bytes})
+	fresh := &derived{key: key, value: value, bytes: bytes}
+	fresh.stamp.Store(uint64(stamp))
+	set.values[place].Store(fresh)
 	set.hashes[place].Store(key.Hash)
-	b.chargeLocked(c)
+	if b.joined == nil {
+		b.joined = map[catalog.TableID]scan.Columns{}
+	}
+	b.joined[read.Table] |= read.Columns
+	b.countLocked(c)
+	b.makeRoomLocked()
 }
 
-// expect counts as missed once the keys that an earlier set of the same table kept values for.
-func (s *derivedSet) expect(earlier *derivedSet) {
-	for i := range earlier.values {
-		if hash := earlier.hashes[i].Load(); earlier.values[i].Load() != nil {
-			s.missed[hash%rememberedMisses].Store(hash)
+// reaches reports whether some value is of a stamp or a later one.
+func (s *derivedSet) reaches(stamp topology.Stamp) bool {
+	for i := range s.values {
+		if d := s.values[i].Load(); d != nil && d.stamp.Load() >= uint64(stamp) {
+			return true
 		}
 	}
+	return false
 }
 
 func (s *derivedSet) bytes() (bytes int) {

@@ -448,12 +448,12 @@ func (o *owner) compare(p *process, device keys.Key, v version) error {
 
 func compareRows(b scan.Batch, want contents) (difference string, _ error) {
 	rows, times := map[string][]types.Value{}, []int64{}
-	err := errors.Join(b.ScanRows(orders, func(piece scan.Rows) bool {
+	err := errors.Join(b.ScanRows(scan.AllRows(orders), func(piece scan.Rows) bool {
 		for i := range piece.Device {
 			rows[piece.Columns[0].Get(i).Text()] = []types.Value{piece.Columns[0].Get(i), piece.Columns[1].Get(i), piece.Columns[2].Get(i)}
 		}
 		return true
-	}), b.ScanRows(rejected, func(piece scan.Rows) bool {
+	}), b.ScanRows(scan.AllRows(rejected), func(piece scan.Rows) bool {
 		for i := range piece.Device {
 			times = append(times, piece.Columns[catalog.TimeColumn].Get(i).Int())
 		}

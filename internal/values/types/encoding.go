@@ -56,6 +56,23 @@ func ReadValue(r *wire.Reader) Value {
 	return Value{text: string(elems.Take(elems.Len() - r.Len())), word: int64(count), tag: int32(KindArray)}
 }
 
+// ReadText is ReadValue for a text, whose bytes it does not copy. It reads nothing if the value is of another kind.
+func ReadText(r *wire.Reader) (text []byte, isText bool) {
+	ahead := *r
+	if Kind(ahead.Byte()) != KindText {
+		return nil, false
+	}
+	*r = ahead
+	return r.Bytes(), true
+}
+
+// SkipValue passes over what AppendValue wrote.
+func SkipValue(r *wire.Reader) {
+	if _, isText := ReadText(r); !isText {
+		ReadValue(r)
+	}
+}
+
 // AppendArgument is AppendValue for a message between nodes. It gives an array its length in bytes, so
 // that a long one can be read without a look at each element.
 func AppendArgument(dst []byte, v Value) []byte {
