@@ -138,9 +138,10 @@ func (s *storm) read(view *View) {
 		return s.readDevices(b, columns, want)
 	})
 	var undecided *command.IntentError
-	if !(errors.As(err, &undecided) && view.known == nil || errors.Is(err, ErrRetired) && view.revoked.Load()) {
-		check(s.t, err)
+	if errors.As(err, &undecided) && view.known == nil || errors.Is(err, ErrRetired) && view.revoked.Load() {
+		return
 	}
+	check(s.t, err)
 }
 
 func describe(columns scan.Columns, width int, value func(int) types.Value) (text string) {
