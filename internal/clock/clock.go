@@ -27,9 +27,6 @@ import (
 // Tick is about how long the clock takes to advance by one.
 const Tick = time.Millisecond
 
-// RoundTicks is how far it advances between the rounds of a busy node, on a quick network.
-const RoundTicks = topology.Stamp(pace / Tick)
-
 // never is a deadline that does not come.
 const never = time.Duration(1<<63 - 1)
 
@@ -91,6 +88,7 @@ type Clock struct {
 	// reached and version mirror reader.reached. The version is stored first.
 	reached atomic.Uint64
 	version atomic.Uint64
+	tempo   atomic.Int32
 	wall    wallClock
 	silence silence
 
@@ -289,16 +287,11 @@ func (c *Clock) Expedite(stamp topology.Stamp) {
 }
 
 // Pace returns the time until a busy node's next round. Where rounds are quick, that is when the
-// clock comes to a multiple of RoundTicks, which is when writes are due.
+// clock comes to a multiple of its Tempo's round, which is when writes are due.
 func (c *Clock) Pace() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r := &c.reader
-	if usual := r.pace(); usual != pace || len(r.relays) > 0 {
-		return usual
-	}
-	_, in := r.next(c.env.Now(), RoundTicks, pace/2)
-	return in
+	return c.reader.untilNextRound(c.env.Now(), c.Tempo())
 }
 
 // Next guesses the first multiple of period that is at least after away, and

@@ -156,18 +156,33 @@ func (r *reader) overhear(m *message) {
 	}
 }
 
+// untilNextRound is Clock.Pace, after a round at the given time.
+func (r *reader) untilNextRound(last time.Duration, tempo Tempo) time.Duration {
+	least := tempo.Round()
+	if stretched := r.pace(); stretched > least || len(r.relays) > 0 || stretched < pace {
+		return stretched
+	}
+	_, in := r.next(last, Ticks(least), least/2)
+	return in
+}
+
 // pacedAt returns when the next round may be sent.
-func (r *reader) pacedAt() time.Duration {
+func (r *reader) pacedAt(tempo Tempo) time.Duration {
+	onlyPatient := r.eagerRound <= r.served && r.eagerFor <= r.reached.stamp
+	pause := r.pace()
+	if onlyPatient && tempo >= Busy {
+		pause = r.untilNextRound(r.sentAt, tempo)
+	}
 	switch {
 	case (r.prompt || r.sentAt < r.hurryUntil) && r.served >= r.sent:
 		return r.sentAt
 	case r.lastWasPrompt && !r.prompt:
-		return r.sentAt + r.pace() + promptGrace
-	case len(r.relays) > 0 && r.eagerRound <= r.served && r.eagerFor <= r.reached.stamp:
+		return r.sentAt + pause + promptGrace
+	case len(r.relays) > 0 && onlyPatient:
 		// All of a relay's patient askers come at the same moments.
 		return r.patientAt
 	}
-	return r.sentAt + r.pace()
+	return r.sentAt + pause
 }
 
 // need asks for a round that has not been sent yet, and returns its number.
@@ -237,7 +252,7 @@ func (c *Clock) nextUsualRoundAt() time.Duration {
 	case r.pushNow:
 		return c.now
 	case r.needed > r.sent:
-		return r.pacedAt()
+		return r.pacedAt(c.Tempo())
 	case r.served < r.needed && c.waiters.none():
 		return r.sentAt + maxHedgeAfter
 	case r.served < r.needed && !r.lastWasWide && r.lastWasPrompt:
@@ -254,7 +269,7 @@ func (c *Clock) nextUsualRoundAt() time.Duration {
 		next = r.sentAt + busyInterval
 	}
 	if len(c.waiters.stamps) > 0 {
-		next = min(max(r.pushedAt(c.waiters.stamps[0].stamp), r.pacedAt()), r.sentAt+busyInterval)
+		next = min(max(r.pushedAt(c.waiters.stamps[0].stamp), r.pacedAt(c.Tempo())), r.sentAt+busyInterval)
 	}
 	return next
 }

@@ -35,6 +35,10 @@ func (n *hollowNode) Send(to topology.NodeID, message []byte) error {
 	return nil
 }
 
+func (n *hollowNode) SendWithin(to topology.NodeID, message []byte, _ time.Duration) error {
+	return n.Send(to, message)
+}
+
 func (n *hollowNode) SendBulk(to topology.NodeID, message []byte) error { return n.Send(to, message) }
 
 func (n *hollowNode) Lookup(key keys.Key) *replica.Local {

@@ -179,6 +179,9 @@ func (r *Router) UseStanding(standing choose.Standing) { r.view.UseStanding(stan
 // SetLarge sets choose.View.Large.
 func (r *Router) SetLarge(large bool) { r.view.Large.Store(large) }
 
+// IsLarge returns what SetLarge was last given.
+func (r *Router) IsLarge() bool { return r.view.Large.Load() }
+
 // Forwards reports whether the node has hubs.
 func (r *Router) Forwards() bool { return r.view.Forwards() }
 

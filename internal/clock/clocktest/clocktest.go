@@ -13,6 +13,8 @@ import (
 type Clock struct {
 	// Now returns the time since some fixed moment.
 	Now func() time.Duration
+	// Pace is what Tempo returns.
+	Pace clock.Tempo
 	// pushed is how far the counter has been pushed ahead of the time.
 	pushed atomic.Uint64
 }
@@ -24,6 +26,9 @@ func (c *Clock) Reached() topology.Stamp {
 
 // Estimate is exact.
 func (c *Clock) Estimate() topology.Stamp { return c.Reached() }
+
+// Tempo returns Pace.
+func (c *Clock) Tempo() clock.Tempo { return c.Pace }
 
 // Next is exact.
 func (c *Clock) Next(period topology.Stamp, after time.Duration) (stamp topology.Stamp, in time.Duration) {

@@ -184,6 +184,13 @@ func (b *Balancer) Load() backend.NodeLoad {
 	return b.own
 }
 
+// Fullness is the newest reading behind Load's MachineBusy, or 0 before the first.
+func (b *Balancer) Fullness() float64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.machine.last
+}
+
 // Run measures and plans until ctx ends.
 func (b *Balancer) Run(ctx context.Context) {
 	defer b.jobs.Wait()

@@ -13,8 +13,8 @@ import (
 const (
 	// The time between beats is minPeriod doubled some times, or a multiple of tickInterval up to maxPeriod.
 	minPeriod, maxPeriod = tickInterval / 4, 3 * tickInterval
-	// It is quickPeriod at least, unless Settings.Lead asks for less. That is for a node with few peers, which are near.
-	quickPeriod, quickPeers, quickRoundTrip = tickInterval / 2, 8, 2 * time.Millisecond
+	// It is what the clock's Tempo says at least, unless Settings.Lead asks for less. Only a node with few peers, which are near, has it under a tick.
+	quickPeers, quickRoundTrip = 8, 2 * time.Millisecond
 	// A period allows that much for each range that closes ahead.
 	periodPerRange = tickInterval / 128
 	// maxGather is the longest that the entries of a beat wait for those of the other nodes.
@@ -115,7 +115,7 @@ func (b *beat) choosePeriod() time.Duration {
 		return tickInterval
 	}
 	margin := led.margins / time.Duration(led.ahead)
-	wanted := max(quickPeriod, time.Duration(led.ahead)*periodPerRange, min(margin/2, 2*tickInterval))
+	wanted := max(h.clock.Tempo().Beat(), time.Duration(led.ahead)*periodPerRange, min(margin/2, 2*tickInterval))
 	if h.config.Cores == 1 || h.liveness.watched > quickPeers || h.liveness.meanRoundTrip() > quickRoundTrip {
 		wanted = max(wanted, tickInterval)
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/clock"
 	"shoal/internal/values/topology"
 )
 
@@ -15,7 +16,7 @@ func TestNodesComeToBeatTogetherAndShareTheirSyncs(t *testing.T) {
 		c.settle()
 		c.mustChange(id, TransferLeader{leader})
 		c.keepReading(leader, testKey(key), 8*time.Second)
-		for at := time.Duration(0); at < 8*time.Second; at += quickPeriod / 3 {
+		for at := time.Duration(0); at < 8*time.Second; at += clock.Usual.Beat() / 3 {
 			c.after(at, func() { c.propose(leader, id, testKey(key)) })
 		}
 	}
@@ -24,7 +25,7 @@ func TestNodesComeToBeatTogetherAndShareTheirSyncs(t *testing.T) {
 	}
 	c.run(3 * time.Second)
 	frames, synced := c.frames, c.node(1).host.disk.synced
-	c.run(beats * quickPeriod)
+	c.run(beats * clock.Usual.Beat())
 	frames, syncs := (c.frames-frames)/nodes/(nodes-1), int(c.node(1).host.disk.synced-synced)
 	if t.Logf("%d beats took %d syncs, and %d frames from each node to each", beats, syncs, frames); syncs > 5*beats/4 || frames > 4*beats {
 		t.Fail()
@@ -62,7 +63,7 @@ func TestBeatsAreQuickOnlyWhereTheyAreCheap(t *testing.T) {
 		prepare func(*testNode)
 		period  time.Duration
 	}{
-		"near peers":  {func(*testNode) {}, quickPeriod},
+		"near peers":  {func(*testNode) {}, clock.Usual.Beat()},
 		"one core":    {func(n *testNode) { n.host.config.Cores = 1 }, tickInterval},
 		"far peers":   {func(n *testNode) { n.networkDelay = quickRoundTrip }, tickInterval},
 		"slow disks":  {func(n *testNode) { n.diskDelay = 2 * tickInterval }, 2 * tickInterval},

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/clock"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -171,7 +172,7 @@ func TestTheLeadFollowsWhatReadersNeedUpToItsLimit(t *testing.T) {
 	c.keepReading(2, testKey(1), 40*time.Second)
 	c.run(5 * time.Second)
 	short := c.leadOf()
-	if short <= quickPeriod || short > quickPeriod+5*time.Millisecond {
+	if short <= clock.Usual.Beat() || short > clock.Usual.Beat()+5*time.Millisecond {
 		t.Fatalf("on a quick network the lead is %v", short)
 	}
 	for _, delay := range []time.Duration{3 * time.Millisecond, 8 * time.Millisecond, 0} {

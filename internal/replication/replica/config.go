@@ -129,6 +129,7 @@ type Clock interface {
 	// Estimate and Next may be wrong, which costs time only.
 	Estimate() topology.Stamp
 	Next(period topology.Stamp, after time.Duration) (stamp topology.Stamp, in time.Duration)
+	Tempo() clock.Tempo
 	Reached() topology.Stamp
 	ReadFunc(done func(clock.Reading, error))
 	Raise(stamp topology.Stamp, version uint64)

@@ -83,12 +83,13 @@ func (c *closer) closeAheadTo(now topology.Stamp) topology.Stamp {
 		return now + max(clock.Ticks(c.lead()), 1) - 1
 	}
 	next := min(max(h.beat.nextStamp, now), now+2*clock.Ticks(h.beat.period))
-	return min(floorFor(next, c.control.currentMargin()), now+clock.Ticks(h.settings.Lead))
+	return min(floorFor(next, c.control.currentMargin(), h.clock.Tempo()), now+clock.Ticks(h.settings.Lead))
 }
 
 // floorFor returns the floor of a write that is proposed at now. The stamp above it is due at a round of the clock.
-func floorFor(now topology.Stamp, margin time.Duration) topology.Stamp {
-	return (now+clock.Ticks(margin)+clock.RoundTicks-1)/clock.RoundTicks*clock.RoundTicks - 1
+func floorFor(now topology.Stamp, margin time.Duration, tempo clock.Tempo) topology.Stamp {
+	round := clock.Ticks(tempo.Round())
+	return (now+clock.Ticks(margin)+round-1)/round*round - 1
 }
 
 // spareTime returns how long word that more than a stamp is closed may be kept back at one hop, before readers would notice.

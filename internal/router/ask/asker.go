@@ -48,6 +48,7 @@ type Clock interface {
 	Await(ctx context.Context, stamp topology.Stamp) error
 	// Expedite says that a client is about to wait for a stamp, and for nothing else.
 	Expedite(stamp topology.Stamp)
+	Tempo() clock.Tempo
 	// Version returns the highest version of the catalog that a read has carried.
 	Version() uint64
 	// Raise makes later reads push the keepers to at least these values.
@@ -177,9 +178,14 @@ func (a *Asker) Gather(ctx context.Context, asked *protocol.Query, spans []keys.
 
 // Write gets the commands for the keys of span applied.
 func (a *Asker) Write(ctx context.Context, job *gather.Write, span keys.Span) error {
-	// Only a large cluster has too few writes on each node to share anything without patience.
-	job.Patient = job.Patient || a.config.View.Large.Load() && wait.IsPatient(ctx)
+	job.Patient = job.Patient || a.MayKeep(ctx)
 	return a.config.Gatherer.Write(ctx, a.config.View.ForWrite(job.Forwarded), job, span)
+}
+
+// MayKeep reports whether a request's writes may be kept, to share packets and syncs. That pays on a busy node,
+// and in a large cluster, whose nodes have too few writes to share anything otherwise.
+func (a *Asker) MayKeep(ctx context.Context) bool {
+	return (a.config.View.Large.Load() || a.config.Clock.Tempo() >= clock.Busy) && wait.IsPatient(ctx)
 }
 
 // Locate is that of choose.View.

@@ -12,6 +12,8 @@ import (
 // the message. An error means that the message certainly will not arrive.
 type Network interface {
 	Send(to topology.NodeID, message []byte) error
+	// SendWithin may keep a message for so long, for it to share a packet with others.
+	SendWithin(to topology.NodeID, message []byte, delay time.Duration) error
 	// SendBulk is for large messages, which must not delay the others.
 	SendBulk(to topology.NodeID, message []byte) error
 }
@@ -37,13 +39,18 @@ type Sender struct {
 
 // Send returns an error if the message will not arrive. Its code is 54000 if no message of that
 // size ever will. Send does not keep the message.
-func (s *Sender) Send(to topology.NodeID, message []byte) error {
+func (s *Sender) Send(to topology.NodeID, message []byte) error { return s.SendWithin(to, message, 0) }
+
+// SendWithin is Send for a message that may wait so long to share a packet.
+func (s *Sender) SendWithin(to topology.NodeID, message []byte, delay time.Duration) error {
 	switch {
 	case to == s.Node:
 		s.Loopback(to, message)
 		return nil
 	case len(message) >= BulkBytes:
 		return s.Network.SendBulk(to, message)
+	case delay > 0:
+		return s.Network.SendWithin(to, message, delay)
 	default:
 		return s.Network.Send(to, message)
 	}

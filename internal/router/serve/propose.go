@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"errors"
+	"time"
 
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/deadline"
@@ -17,6 +18,9 @@ import (
 // maxHints bounds what a reply says about keys that the node does not hold.
 const maxHints = 64
 
+// patientReplyWithin is how long a patient write's reply may wait for another packet. Its sender still has to wait for the stamp.
+const patientReplyWithin = 2 * time.Millisecond
+
 // startWrite takes a command from the network, and proposes it.
 func (srv *Server) startWrite(id servedRequest, body []byte) {
 	var request protocol.WriteRequest
@@ -29,7 +33,13 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 		return
 	}
 	srv.serving.add(id, servedCall{})
-	answer := func(reply *protocol.WriteReply) { srv.answerWrite(id, reply) }
+	answer := func(reply *protocol.WriteReply) {
+		var within time.Duration
+		if request.Patient && !request.Urgent && reply.Outcome == protocol.WriteApplied {
+			within = patientReplyWithin
+		}
+		srv.answerWrite(id, reply, within)
+	}
 	if request.Hold > 0 && len(encoded) <= reorder.MaxCommandBytes {
 		if led, leads := srv.ledRange(request.Span); leads && srv.newerHints(request.Piece) != nil {
 			// The sender watches the range's members meanwhile, so it must know who they are.
@@ -62,7 +72,7 @@ func (srv *Server) forwardWrite(id servedRequest, request *protocol.WriteRequest
 			srv.serving.remove(id)
 			return
 		}
-		srv.answerWrite(id, &reply)
+		srv.answerWrite(id, &reply, 0)
 	})
 }
 

@@ -1,6 +1,8 @@
 package serve
 
 import (
+	"time"
+
 	"shoal/internal/router/protocol"
 	"shoal/internal/values/sqlstate"
 )
@@ -12,7 +14,7 @@ func (srv *Server) answerRead(request servedRequest, pieces []protocol.Piece, re
 	if request.from != srv.config.Node {
 		reply.Parts = leadingParts(reply.Parts, srv.config.Tuning.ReplyBytes)
 	}
-	err := srv.send(request, reply.Append)
+	err := srv.send(request, reply.Append, 0)
 	instead := protocol.ReadReply{Work: reply.Work, Reading: reply.Reading}
 	switch {
 	case sqlstate.Is(err, sqlstate.PastLimit):
@@ -22,7 +24,7 @@ func (srv *Server) answerRead(request servedRequest, pieces []protocol.Piece, re
 	default:
 		return
 	}
-	_ = srv.send(request, instead.Append) // The asker's probes find the call gone.
+	_ = srv.send(request, instead.Append, 0) // The asker's probes find the call gone.
 }
 
 // leadingParts returns the parts that fit in so many bytes, and at least one. The asker asks again for the rest.
@@ -36,19 +38,19 @@ func leadingParts(parts []protocol.Part, room int) []protocol.Part {
 }
 
 // answerWrite ends the serving of a command. No repeat would make a result smaller that is too large to send.
-func (srv *Server) answerWrite(request servedRequest, reply *protocol.WriteReply) {
+func (srv *Server) answerWrite(request servedRequest, reply *protocol.WriteReply, within time.Duration) {
 	defer srv.serving.remove(request)
-	if err := srv.send(request, reply.Append); sqlstate.Is(err, sqlstate.PastLimit) {
+	if err := srv.send(request, reply.Append, within); sqlstate.Is(err, sqlstate.PastLimit) {
 		instead := protocol.WriteReply{Outcome: protocol.WriteRefused, Reason: sqlstate.From(err), Doubtful: true}
-		_ = srv.send(request, instead.Append) // The asker's probes find the call gone.
+		_ = srv.send(request, instead.Append, 0) // The asker's probes find the call gone.
 	}
 }
 
-func (srv *Server) send(request servedRequest, appendBody func([]byte) []byte) error {
+func (srv *Server) send(request servedRequest, appendBody func([]byte) []byte, within time.Duration) error {
 	buffer := srv.sender.TakeBuffer()
 	defer srv.sender.ReturnBuffer(buffer)
 	*buffer = appendBody(protocol.AppendHeader(*buffer, protocol.KindReply, request.id))
-	err := srv.sender.Send(request.from, *buffer)
+	err := srv.sender.SendWithin(request.from, *buffer, within)
 	if err == nil && len(*buffer) >= protocol.BulkBytes {
 		srv.serving.noteInTransit(request, srv.now())
 	}

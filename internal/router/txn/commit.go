@@ -212,7 +212,9 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 
 // log gets commands logged, and raises the floor past them.
 func (c *commit) log(ctx context.Context, work *Changes) (doubtful bool, err error) {
-	j := gather.Write{Commands: work, Floor: c.floor, Urgent: true, Interim: c.large, Large: c.patient, Bulk: c.patient, Whole: work.whole, KeepsPlace: c.keepsPlace(ctx)}
+	j := gather.Write{Commands: work, Floor: c.floor, Interim: c.large, Large: c.patient, Bulk: c.patient, Whole: work.whole, KeepsPlace: c.keepsPlace(ctx)}
+	// A patient client's commit of one step goes at the beat, until it has met a rival.
+	j.Urgent = !j.Whole || backend.TimesheetOf(ctx).Contended.Load() || !c.coordinator.asker.MayKeep(ctx)
 	err = c.coordinator.asker.Write(ctx, &j, work.Span())
 	c.floor = max(c.floor, j.Highest)
 	return j.Doubtful, err

@@ -29,7 +29,6 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/monitor"
-	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -141,9 +140,6 @@ func NewServer(config Config) *Server {
 	return server
 }
 
-// patientAfter is the pause between requests which shows that a client has its own rhythm.
-const patientAfter = 20 * time.Millisecond
-
 // require is authorise for a client's work, which is refused while the node is closed.
 func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.Request, caller)) http.Handler {
 	authorised := a.authorise(role, serve)
@@ -165,9 +161,8 @@ func (a *api) authorise(role catalog.Role, serve func(http.ResponseWriter, *http
 		conn := connOf(r)
 		arrived := time.Now().Add(-conn.queued)
 		defer func() { conn.answeredAt = time.Now() }()
-		request := r
-		if !conn.answeredAt.IsZero() && arrived.Sub(conn.answeredAt) > patientAfter {
-			r = r.WithContext(wait.Patiently(r.Context()))
+		if !conn.answeredAt.IsZero() {
+			conn.rhythm.Note(arrived.Sub(conn.answeredAt))
 		}
 		judge, current, err := a.catalogFor(r.Context(), role, arrived)
 		if err != nil {
@@ -177,7 +172,7 @@ func (a *api) authorise(role catalog.Role, serve func(http.ResponseWriter, *http
 		}
 		taken := time.Now()
 		arrival := ingest.Arrival{Snapshot: judge, Taken: taken, Waited: taken.Sub(arrived)}
-		if last := &conn.admitted; last.request == request && last.by == judge.Catalog && taken.Sub(last.at) < admittedFor {
+		if last := &conn.admitted; last.request == r && last.by == judge.Catalog && taken.Sub(last.at) < admittedFor {
 			serve(w, r, caller{last.identity, arrival, current})
 			return
 		}
@@ -207,7 +202,7 @@ func (a *api) authorise(role catalog.Role, serve func(http.ResponseWriter, *http
 		default:
 			a.audit(r, audit.Login, identity.Name)
 			identity.Client = r.RemoteAddr
-			conn.admitted, arrival.Waited = admission{request, judge.Catalog, taken, identity}, time.Since(arrived)
+			conn.admitted, arrival.Waited = admission{r, judge.Catalog, taken, identity}, time.Since(arrived)
 			serve(w, r, caller{identity, arrival, current})
 		}
 	})

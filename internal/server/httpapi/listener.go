@@ -14,6 +14,7 @@ import (
 
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/lobby"
+	"shoal/internal/system/wait"
 )
 
 // maxHeaderLines bounds a request's headers, each of which takes about a hundred bytes however short it is.
@@ -53,6 +54,7 @@ type clientConn struct {
 	queued time.Duration
 	// answeredAt is when the last request ended, if there has been one.
 	answeredAt time.Time
+	rhythm     wait.Rhythm
 	// serving is set from the end of a request's headers to the end of its reply. Otherwise lines counts what is read.
 	serving atomic.Bool
 	lines   atomic.Int64
@@ -109,6 +111,9 @@ func (c *clientConn) Close() error {
 type connKey struct{}
 
 func withConn(ctx context.Context, socket net.Conn) context.Context {
+	if c, ok := socket.(*clientConn); ok {
+		ctx = wait.WithRhythm(ctx, &c.rhythm)
+	}
 	return context.WithValue(ctx, connKey{}, socket)
 }
 

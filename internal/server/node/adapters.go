@@ -25,6 +25,10 @@ func (l lanes) Send(to topology.NodeID, message []byte) error {
 	return l.transport.Send(to, l.kind, message)
 }
 
+func (l lanes) SendWithin(to topology.NodeID, message []byte, delay time.Duration) error {
+	return l.transport.SendWithin(to, l.kind, message, delay)
+}
+
 func (l lanes) SendBulk(to topology.NodeID, message []byte) error {
 	return l.transport.Send(to, l.kind|transport.Bulk, message)
 }
@@ -35,7 +39,7 @@ type replicaNetwork struct{ lanes lanes }
 func (n replicaNetwork) Send(to topology.NodeID, frame []byte) { _ = n.lanes.Send(to, frame) }
 
 func (n replicaNetwork) SendWithin(to topology.NodeID, frame []byte, delay time.Duration) {
-	_ = n.lanes.transport.SendWithin(to, n.lanes.kind, frame, delay)
+	_ = n.lanes.SendWithin(to, frame, delay)
 }
 
 func (n replicaNetwork) SendBulk(to topology.NodeID, frame []byte) { _ = n.lanes.SendBulk(to, frame) }

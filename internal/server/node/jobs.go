@@ -28,6 +28,7 @@ func (n *Node) registerJobs() *upkeep.Runner {
 
 	jobs := &upkeep.Runner{Log: n.log, IsElected: n.leadsMeta}
 	jobs.Register(n.expirer.Job())
+	jobs.Register(n.tempoJob())
 	jobs.Register(deleted.Job())
 	jobs.Register(dropped.Job())
 	jobs.Register(sweep.Strays{Host: n.host, Meta: n.meta}.Job())

@@ -16,6 +16,7 @@ func (n *Node) addMetrics() {
 	gauge("shoal_sql_connections", "Open SQL connections.", func() float64 { return float64(n.sqlServer.Connections()) })
 	gauge("shoal_peer_connections", "Open connections to other nodes.", func() float64 { return float64(n.transport.Connections()) })
 	gauge("shoal_clock_stamp", "The highest value read from the cluster clock.", func() float64 { return float64(n.clock.Reached()) })
+	gauge("shoal_clock_round_seconds", "The least time between rounds of the clock, which grows with the load.", func() float64 { return n.clock.Tempo().Round().Seconds() })
 	gauge("shoal_wall_clock_offset_seconds", "This machine's wall clock minus cluster time.", func() float64 {
 		if now := n.clock.Wall(); now != 0 {
 			return float64(n.config.wallClock()().UnixMicro()-now) / 1e6

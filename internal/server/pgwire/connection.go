@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"shoal/internal/clock"
 	"shoal/internal/router/admission"
 	"shoal/internal/server/poller"
 	"shoal/internal/sql"
@@ -21,6 +22,7 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/lobby"
 	"shoal/internal/system/memory"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -55,9 +57,12 @@ type connection struct {
 	session *sql.Session
 	// statement is the context of every statement until one is cancelled.
 	statement, base context.Context
-	simple          resultSink
-	portals         map[string]*portal
-	unnamed         portal
+	// readyAt is when the last transaction was answered, until the next input.
+	rhythm  wait.Rhythm
+	readyAt time.Time
+	simple  resultSink
+	portals map[string]*portal
+	unnamed portal
 	// portalMemory is the sum of the portals' bytes. unopened is the last query bound, until it has a snapshot.
 	portalMemory memory.Reservation
 	unopened     *portal
@@ -84,7 +89,7 @@ type connection struct {
 
 func newConnection(server *Server, socket *poller.Conn) *connection {
 	c := &connection{server: server, reading: activity.ForCommand, raw: socket, socket: socket, portals: map[string]*portal{}}
-	c.base = cpu.WithJob(context.Background(), &socket.Job)
+	c.base = cpu.WithJob(wait.WithRhythm(context.Background(), &c.rhythm), &socket.Job)
 	c.statement, c.cancel = context.WithCancelCause(c.base)
 	c.simple.connection, c.resume = c, c.serve
 	return c
@@ -247,6 +252,7 @@ func (c *connection) sendReady() {
 	if c.flush() != nil || status != sql.Idle {
 		return
 	}
+	c.readyAt = time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.idle = true
@@ -295,7 +301,13 @@ func (c *connection) Read(into []byte) (int, error) {
 	n, err := c.socket.Read(into)
 	if prefetched := c.raw.TakeSnapshot(); c.session != nil && n > 0 {
 		c.session.Received(prefetched)
-		c.session.NoteInput(c.raw.InputTimes())
+		arrived, read, released := c.raw.InputTimes()
+		c.session.NoteInput(arrived, read, released)
+		if !c.readyAt.IsZero() {
+			// Input may lie unread for a round.
+			c.rhythm.Note(arrived.Sub(c.readyAt) - clock.Full.Round())
+			c.readyAt = time.Time{}
+		}
 		if job := &c.raw.Job; job.Waited >= admission.LateFrom {
 			c.session.MarkLate(job.Waited)
 			job.Waited = 0

@@ -1,14 +1,48 @@
 package wait
 
-import "context"
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
 
-type patientKey struct{}
+const (
+	// A client that sends its next request as soon as it has an answer pauses for under promptPause.
+	// So does a pool's connection now and then, so it takes maxPauses of those in a row.
+	promptPause = 2 * time.Millisecond
+	maxPauses   = 3
+)
 
-// Patiently returns the context of a request whose client does not wait for it in order to send the next.
-// It may be kept for some milliseconds, to share packets and syncs with others.
-func Patiently(ctx context.Context) context.Context {
-	return context.WithValue(ctx, patientKey{}, true)
+// Rhythm tells a client that waits for each answer in order to send its next request from a patient one, whose requests
+// come at their own times. Those may be kept for some milliseconds, to share packets and syncs with others.
+// The zero value is not patient. One goroutine may call Note while others read.
+type Rhythm struct{ pauses atomic.Int32 }
+
+// Note takes the time from an answer to the next request.
+func (r *Rhythm) Note(pause time.Duration) {
+	if pause >= promptPause {
+		r.pauses.Store(maxPauses)
+	} else if r.pauses.Load() > 0 {
+		r.pauses.Add(-1)
+	}
 }
 
-// IsPatient reports whether ctx comes from Patiently.
-func IsPatient(ctx context.Context) bool { return ctx.Value(patientKey{}) != nil }
+type rhythmKey struct{}
+
+// WithRhythm returns the context of a client's requests.
+func WithRhythm(ctx context.Context, r *Rhythm) context.Context {
+	return context.WithValue(ctx, rhythmKey{}, r)
+}
+
+// Patiently returns the context of a patient request.
+func Patiently(ctx context.Context) context.Context {
+	var r Rhythm
+	r.Note(promptPause)
+	return WithRhythm(ctx, &r)
+}
+
+// IsPatient reports whether the request of ctx is.
+func IsPatient(ctx context.Context) bool {
+	r, found := ctx.Value(rhythmKey{}).(*Rhythm)
+	return found && r.pauses.Load() > 0
+}

@@ -39,7 +39,11 @@ func (c *simulation) call(s *server, body func(context.Context, *router.Router) 
 		s.callers = append(s.callers, done)
 		s.scheduler().Go(func() {
 			request := arrival{s.process, s.Now(), s.disturbances}
-			err = body(backend.WithArrival(context.Background(), request), s.router)
+			var ctx context.Context = backend.WithArrival(context.Background(), request)
+			if c.setup.tempos && c.chance(0.8) {
+				ctx = wait.Patiently(ctx)
+			}
+			err = body(ctx, s.router)
 			if age := request.Age(); s.timerRate == 1 && s.disturbances == request.disturbances && age > 2*time.Second && sqlstate.Is(err, sqlstate.Unavailable) {
 				c.failf("node %d took %v to say: %v", s.node.id, age, err)
 			}

@@ -94,6 +94,11 @@ func (p routerPort) Send(to topology.NodeID, message []byte) error {
 	return p.send(to, message)
 }
 
+func (p routerPort) SendWithin(to topology.NodeID, message []byte, delay time.Duration) error {
+	p.extraDelay += p.from.cluster.between(0, delay)
+	return p.Send(to, message)
+}
+
 func (p routerPort) SendBulk(to topology.NodeID, message []byte) error {
 	p.extraDelay = p.from.node.bulkDelay
 	return p.Send(to, message)

@@ -314,6 +314,8 @@ func (t taskClock) Raise(stamp topology.Stamp, version uint64) { t.clock.Raise(s
 
 func (t taskClock) Expedite(stamp topology.Stamp) { t.clock.Expedite(stamp) }
 
+func (t taskClock) Tempo() clock.Tempo { return t.clock.Tempo() }
+
 func (t taskClock) Version() uint64 { return t.clock.Version() }
 
 func (t taskClock) Silence() time.Duration { return t.clock.Silence() }

@@ -115,6 +115,8 @@ type setup struct {
 	seals, restores bool
 	// patientPosts is the share of requests that may wait for the beat, as in a large cluster. No seed draws it.
 	patientPosts float64
+	// tempos has nodes change their tempo, and makes most requests patient. No seed draws it.
+	tempos bool
 	// catalogPause, unless it is 0, adds a client that changes the catalog that often. No seed draws it.
 	catalogPause time.Duration
 	// unfinalized starts the replicas at cluster version 6. Most such runs finalize at some time.
@@ -348,6 +350,11 @@ func (c *simulation) torment() {
 	}
 	if s.locks {
 		c.keepDoing(s.length/40, c.lockAtRandom)
+	}
+	if s.tempos {
+		c.keepDoing(s.length/40, func() {
+			c.anyServer().clock.SetTempo(pick(c.world, clock.Idle, clock.Usual, clock.Busy, clock.Full, clock.Full))
+		})
 	}
 	if s.hotSpots {
 		c.keepDoing(s.length/20, c.heat)

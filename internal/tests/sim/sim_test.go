@@ -140,3 +140,8 @@ func TestPosts(t *testing.T) {
 		c.setup.patientPosts, c.setup.writePause = pick(c.world, 0.7, 1), pick(c.world, 10*time.Millisecond, 30*time.Millisecond)
 	}, func(r Report) int { return r.Writes / 100 })
 }
+
+// TestTempos has nodes of every tempo side by side, whose patient clients' posts and commits wait for rounds, beats and other packets.
+func TestTempos(t *testing.T) {
+	playSeeds(t, 4, func(c *simulation) { c.setup.tempos = true }, func(r Report) int { return r.Writes / 20 })
+}
