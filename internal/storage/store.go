@@ -92,7 +92,7 @@ func rowCacheBytes(budget *memory.Budget) int64 { return max(budget.Share(25, 1<
 const correctionsPercent, maxCorrectionsBytes, correctionsShare = 10, 256 << 20, 8
 
 // seriesCacheBytes bounds the archived blocks that a store keeps in memory, and also its indexes by time.
-func seriesCacheBytes(budget *memory.Budget) int64 { return max(budget.Share(10, 1<<30), 128<<20) }
+func seriesCacheBytes(budget *memory.Budget) int64 { return max(budget.Share(10, 1<<40), 128<<20) }
 
 // Store is a node's statemachine.Store.
 type Store struct {
@@ -137,7 +137,6 @@ func Open(options Options) (*Store, error) {
 	options.Memory.AddCache(&s.rowCache, rowCacheBytes(options.Memory))
 	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(options.Memory))
 	options.Memory.AddCache(&s.caches.Indexes, seriesCacheBytes(options.Memory))
-	// Every window that starts in a segment needs its table of chunks, which is 3.5 MB for a line's day.
 	options.Memory.AddCache(&s.segmentCache, seriesCacheBytes(options.Memory)*3/2)
 	options.Memory.AddCache(&s.memo, seriesCacheBytes(options.Memory)/2)
 	correctionsBytes := options.Memory.Share(correctionsPercent, maxCorrectionsBytes)

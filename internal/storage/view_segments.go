@@ -20,6 +20,7 @@ type segmentCursor struct {
 	tableReader
 	other tableReader
 	parts []segment.Part
+	sums  groupSums
 	// summaries counts the last pieces that were such.
 	summaries int
 
@@ -52,6 +53,7 @@ func (c *segmentCursor) release() {
 	c.blockCursor = nil
 	c.tableReader.release()
 	c.other.release()
+	c.sums.sheets.Release()
 }
 
 // start points the reader at a query of a slot, and reports whether that is sealed.
@@ -181,6 +183,10 @@ func (c *segmentCursor) eachPiece(summary func(*scan.Summary), readings func([]i
 			return err
 		case piece.Summary != nil:
 			summary(piece.Summary)
+		case len(piece.Cells) > 0:
+			for i := range piece.Cells {
+				summary(&piece.Cells[i])
+			}
 		default:
 			readings(piece.Times, piece.Values)
 		}

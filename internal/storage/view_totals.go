@@ -47,13 +47,13 @@ func (l *wholeLine) HasTotals(window scan.Window, buckets scan.Buckets, need sca
 }
 
 // Enlist implements series.LineHistory.
-func (l *wholeLine) Enlist(slot series.Slot, window scan.Window) {
+func (l *wholeLine) Enlist(slot series.Slot, class uint8, window scan.Window) {
 	t, at := &l.view.totals, &l.view.blocks.target
-	t.members = append(t.members, segment.Member{Device: at.line.Device(at.layout.NameOf(slot)), Window: window})
+	t.members = append(t.members, segment.Member{Device: at.line.Device(at.layout.NameOf(slot)), Window: window, Class: class})
 }
 
 // ReadEnlisted implements series.LineHistory. It takes the list of segments after the columns, as every reader must.
-func (l *wholeLine) ReadEnlisted(window scan.Window, buckets scan.Buckets, need scan.Need, isHot bool, summary func(*scan.Summary), readings func([]int64, []float64)) error {
+func (l *wholeLine) ReadEnlisted(window scan.Window, buckets scan.Buckets, need scan.Need, isHot bool, sink series.ClassSink) error {
 	v, t, q := l.view, &l.view.totals, summaryQuery(window, buckets, need)
 	t.across.Keeps = isHot
 	byDevice := func(a, b segment.Member) int { return cmp.Compare(a.Device, b.Device) }
@@ -72,7 +72,7 @@ func (l *wholeLine) ReadEnlisted(window scan.Window, buckets scan.Buckets, need 
 		t.parts = state.Parts(l.table, span, window, t.parts[:0])
 		for _, q.Window = range segment.Stretches(window, t.parts, len(own)) {
 			t.parts = state.Parts(l.table, span, q.Window, t.parts[:0])
-			if err := l.readAcross(own, q, summary, readings); err != nil {
+			if err := l.readAcross(own, q, sink); err != nil {
 				return err
 			}
 		}
@@ -80,12 +80,12 @@ func (l *wholeLine) ReadEnlisted(window scan.Window, buckets scan.Buckets, need 
 	return nil
 }
 
-func (l *wholeLine) readAcross(members []segment.Member, q segment.Query, summary func(*scan.Summary), readings func([]int64, []float64)) error {
+func (l *wholeLine) readAcross(members []segment.Member, q segment.Query, sink series.ClassSink) error {
 	v, t := l.view, &l.view.totals
 	var ended error
-	rest, err := t.across.Read(v.store.segments(v.task), l.sensor, t.parts, members, q, func(cells []scan.Summary) error {
+	rest, err := t.across.Read(v.store.segments(v.task), l.sensor, t.parts, members, q, func(class uint8, cells []scan.Summary) error {
 		for i := range cells {
-			summary(&cells[i])
+			sink.AddPart(int(class), &cells[i])
 		}
 		ended = v.task.Yield()
 		return ended
@@ -93,11 +93,11 @@ func (l *wholeLine) readAcross(members []segment.Member, q segment.Query, summar
 	if err != nil {
 		return cmp.Or(ended, v.historyError(err))
 	}
-	return v.segments.readMembers(l.sensor, t.parts, rest, q, summary, readings)
+	return v.segments.readMembers(l.sensor, t.parts, rest, q, sink)
 }
 
 // readMembers reads some devices of a line, which leaves the cursor at no column.
-func (c *segmentCursor) readMembers(sensor string, parts []segment.Part, members []segment.Member, q segment.Query, summary func(*scan.Summary), readings func([]int64, []float64)) (err error) {
+func (c *segmentCursor) readMembers(sensor string, parts []segment.Part, members []segment.Member, q segment.Query, sink series.ClassSink) (err error) {
 	const fewMembers = 4
 	if len(members) == 0 {
 		return nil
@@ -105,8 +105,10 @@ func (c *segmentCursor) readMembers(sensor string, parts []segment.Part, members
 	c.tableReader.release()
 	c.reader.Reset(c.view.store.segments(c.view.task), sensor, parts, len(members) > fewMembers)
 	defer c.reader.Release()
+	var class int
+	summary, readings := func(part *scan.Summary) { sink.AddPart(class, part) }, func(times []int64, values []float64) { sink.AddRun(class, times, values) }
 	for i := 0; i < len(members) && err == nil; i++ {
-		q.Device, q.Window = members[i].Device, members[i].Window
+		q.Device, q.Window, class = members[i].Device, members[i].Window, int(members[i].Class)
 		c.reader.Seek(q)
 		err = c.eachPiece(summary, readings)
 	}

@@ -132,6 +132,9 @@ func (w *world) verifyCharts(view *View) (byTotals int64) {
 			if buckets.Width = pick(w.random, []int64{0, 15, 60, 300, 1800, 3600}) * second; buckets.Width > 0 {
 				buckets.Start = window.From - (window.From+pick(w.random, []int64{0, 0, 0, 1, 1800 * second}))%buckets.Width
 			}
+			if err := w.verifyEachDevice(b, sensor, &view.pin, window, need|pick(w.random, []scan.Need{0, scan.NeedEnds})); err != nil {
+				return err
+			}
 			view.totals.members = view.totals.members[:0]
 			if err := w.verifyChart(b, sensor, &view.pin, scan.ClassRead{Window: window, Buckets: buckets, Need: need}); err != nil {
 				return err
@@ -157,39 +160,40 @@ func (w *world) verifyChart(b scan.Batch, sensor int, at *pin, read scan.ClassRe
 		}
 		return (time - read.Buckets.Start) / read.Buckets.Width
 	}
-	got := make([]scan.Summary, bucketOf(read.Window.To)+1)
-	compare := func(devices []keys.Key) {
+	// Some reads leave out every third device, as a filter does.
+	classCount, isFiltered := pick(w.random, []int{1, 1, 2}), w.random.IntN(4) == 0
+	got := make([]scan.Summary, int(bucketOf(read.Window.To)+1)*classCount)
+	classOf := map[keys.Key]uint8{}
+	classify := func(b scan.Batch) scan.Classes {
+		classes := classesOf(slices.DeleteFunc(allDevices(b), func(device int32) bool { return isFiltered && device%3 == 1 }), classCount)
+		for i, device := range classes.Devices {
+			classOf[deviceOf(b, device)] = classes.Of[i]
+		}
+		return classes
+	}
+	compare := func() {
 		times, values := make([][]int64, len(got)), make([][]float64, len(got))
-		for _, device := range devices {
+		for _, device := range slices.Sorted(maps.Keys(classOf)) {
 			ownTimes, ownValues := w.model.window(sensorID{readingsTable, device, "dense"}, at, read.Window)
 			for i, time := range ownTimes {
-				bucket := bucketOf(time)
-				times[bucket], values[bucket] = append(times[bucket], time), append(values[bucket], ownValues[i])
+				cell := int(bucketOf(time))*classCount + int(classOf[device])
+				times[cell], values[cell] = append(times[cell], time), append(values[cell], ownValues[i])
 			}
 		}
-		for bucket := range got {
-			checkSummary(w.t, got[bucket], times[bucket], values[bucket], read.Need)
+		for cell := range got {
+			checkSummary(w.t, got[cell], times[cell], values[cell], read.Need)
 		}
 	}
-	keysOf := func(b scan.Batch) (all []keys.Key) {
-		for _, device := range allDevices(b) {
-			all = append(all, deviceOf(b, device))
-		}
-		return all
-	}
-	if err := b.(scan.ClassBatch).SummarizeClasses(readingsTable, sensor, classesOf(allDevices(b), 1), read.Window, read.Buckets, read.Need, got); err != nil {
+	if err := b.(scan.ClassBatch).SummarizeClasses(readingsTable, sensor, classify(b), read.Window, read.Buckets, read.Need, got); err != nil {
 		return err
 	}
-	compare(keysOf(b))
+	compare()
 	line := b.(scan.LineBatch).WholeLine(0)
 	if line == nil {
 		return nil
 	}
-	var devices []keys.Key
 	for batches, _ := line.Size(); batches > 0; batches-- {
-		own := line.Batch(batches - 1)
-		devices = append(devices, keysOf(own)...)
-		read.Classes = line.Reclassify(read.Classes, batches-1, classesOf(allDevices(own), 1))
+		read.Classes = line.Reclassify(read.Classes, batches-1, classify(line.Batch(batches-1)))
 	}
 	names, _ := line.Sensors(readingsTable)
 	// Some lines are read until they are hot.
@@ -198,8 +202,22 @@ func (w *world) verifyChart(b scan.Batch, sensor int, at *pin, read scan.ClassRe
 			return err
 		}
 		if left%20 == 0 {
-			compare(devices)
+			compare()
 		}
+	}
+	return nil
+}
+
+// verifyEachDevice reads a batch as a top ten does.
+func (w *world) verifyEachDevice(b scan.Batch, sensor int, at *pin, window scan.Window, need scan.Need) error {
+	devices := allDevices(b)
+	got := make([]scan.Summary, len(devices))
+	if err := b.Summarize(readingsTable, sensor, devices, window, need, got); err != nil {
+		return err
+	}
+	for i, device := range devices {
+		times, values := w.model.window(sensorID{readingsTable, deviceOf(b, device), "dense"}, at, window)
+		checkSummary(w.t, got[i], times, values, need)
 	}
 	return nil
 }

@@ -197,3 +197,15 @@ func (rd *reader) Holds(id segment.ID) bool {
 	held, found := rd.config.Folder.Find(id)
 	return found && !held.Damaged
 }
+
+var _ segment.Local = (*reader)(nil)
+
+// ReadResident implements segment.Local.
+func (rd *reader) ReadResident(ref segment.Ref, frames []byte, offset int64) error {
+	return rd.config.Folder.ReadResident(ref, frames, offset)
+}
+
+// Prefetch implements segment.Local.
+func (rd *reader) Prefetch(ref segment.Ref, offset, bytes int64) {
+	rd.config.Folder.Prefetch(ref, offset, bytes)
+}

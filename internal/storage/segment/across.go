@@ -12,10 +12,12 @@ import (
 type Member struct {
 	Device keys.Key
 	Window scan.Window
+	// Class, which is under 255, is only for Across.
+	Class uint8
 }
 
-// Across reads one sensor name of many devices together, from the totals of their runs. Totals serve for the times at which all of
-// a run's readings are wanted, and no other part may have one of them too. It belongs to one goroutine.
+// Across reads one sensor name of many devices together, from the totals of their runs. Totals serve for the times at which all the
+// readings of a run's members are wanted, and no other part may have one of them too. It belongs to one goroutine.
 type Across struct {
 	// Keeps has it leave the cells that it decodes in the cache, for a line that is read often.
 	Keeps bool
@@ -24,17 +26,21 @@ type Across struct {
 	// shares has each member's, linked from firsts in the order of their times.
 	shares []share
 	firsts []int32
-	pages  []wantedPage
-	rest   []Member
-	coder  chunkCoder
-	frames []byte
+	// pages are stored, and classPages are made.
+	pages, classPages []wantedPage
+	rest              []Member
+	coder             chunkCoder
+	frames            []byte
 }
 
 // acrossRun is a run of a part.
 type acrossRun struct {
 	ref Ref
-	// roster is nil if the run has no totals, or has a device that is no member.
+	// roster is nil if the run has no totals, or those of its classes would spare little.
 	roster *roster
+	// isWhole says that all its devices are members of one class.
+	classes runClasses
+	isWhole bool
 	// usable is the times for which its totals may stand, and then those for which they have.
 	usable scan.Window
 }
@@ -63,10 +69,10 @@ func Stretches(window scan.Window, parts []Part, devices int) (pieces []scan.Win
 
 // Read visits the summaries that totals have of the members' readings, in no order, as Query.Only describes them. The members
 // must rise. It returns what remains to be read of them in the query's window, which is valid until the next call.
-func (a *Across) Read(files Files, sensor string, parts []Part, members []Member, q Query, visit func([]scan.Summary) error) (rest []Member, _ error) {
+func (a *Across) Read(files Files, sensor string, parts []Part, members []Member, q Query, visit func(class uint8, _ []scan.Summary) error) (rest []Member, _ error) {
 	defer func() { clear(a.runs) }()
 	a.runs, a.shares, a.firsts, a.pages, a.rest = a.runs[:0], a.shares[:0], resize(a.firsts, len(members)), a.pages[:0], a.rest[:0]
-	if len(members) == 0 {
+	if a.classPages = a.classPages[:0]; len(members) == 0 {
 		return nil, nil
 	}
 	for i := range a.firsts {
@@ -87,13 +93,16 @@ func (a *Across) Read(files Files, sensor string, parts []Part, members []Member
 		r := &a.runs[i]
 		usable := intersect(r.usable, scan.Window{From: -farthest, To: farthest})
 		if r.usable = noTimes; r.roster != nil {
-			a.listPages(r, len(totalsWidths)-1, usable, &q)
+			a.listPages(i, len(totalsWidths)-1, usable, &q)
 		}
 	}
 	for i, m := range members {
-		a.listRest(a.firsts[i], Member{m.Device, intersect(m.Window, q.Window)})
+		a.listRest(a.firsts[i], Member{m.Device, intersect(m.Window, q.Window), m.Class})
 	}
-	return a.rest, a.readPages(files, q.Only, visit)
+	if err := a.readPages(files, q.Only, visit); err != nil {
+		return nil, err
+	}
+	return a.rest, a.readClassPages(files, sensor, visit)
 }
 
 func (a *Across) listPart(p *Part, runs []loadedRun, members []Member, window scan.Window) {
@@ -107,28 +116,29 @@ func (a *Across) listPart(p *Part, runs []loadedRun, members []Member, window sc
 			for ; m < end && members[m].Device <= r.last; m++ {
 				a.addShare(m, r.window)
 			}
-		} else if a.addShares(r.roster, members[:end], m) {
-			own.roster = r.roster
+		} else {
+			const leastInClass = 4
+			a.addShares(r.roster, members[:end], m, &own.classes)
+			classes, count := own.classes.count(len(r.roster.devices))
+			if own.isWhole = classes == 1 && count == len(r.roster.devices); count >= max(classes, 1)*leastInClass {
+				own.roster = r.roster
+			}
 		}
 		a.runs = append(a.runs, own)
 	}
 }
 
-// addShares adds those of the next run's devices that are members from a position on, and reports whether all are.
-func (a *Across) addShares(t *roster, members []Member, m int) (all bool) {
-	all = true
+// addShares adds those of the next run's devices that are members from a position on, and sets their classes.
+func (a *Across) addShares(t *roster, members []Member, m int, classes *runClasses) {
 	for d, device := range t.devices {
 		for m < len(members) && members[m].Device != device && members[m].Device < device {
 			m++
 		}
-		if m < len(members) && members[m].Device == device {
+		if classes[d] = noClass; m < len(members) && members[m].Device == device {
 			a.addShare(m, t.times[d])
-			m++
-		} else {
-			all = false
+			classes[d], m = members[m].Class, m+1
 		}
 	}
-	return all
 }
 
 // addShare adds one of the next run.
@@ -161,14 +171,18 @@ func (a *Across) narrow(first int32, wanted scan.Window) {
 }
 
 // listPages covers what it can of a window with a level's cells, and its ends with finer ones. It widens the run's usable times to those.
-func (a *Across) listPages(r *acrossRun, level int, window scan.Window, q *Query) {
-	if level < 0 || window.From > window.To {
+func (a *Across) listPages(run, level int, window scan.Window, q *Query) {
+	r, pages := &a.runs[run], &a.pages
+	if !r.isWhole {
+		pages = &a.classPages
+	}
+	if level < 0 || window.From > window.To || !r.isWhole && !q.takesClassCells(level, a.Keeps) {
 		return
 	}
 	l, width := &r.roster.levels[level], totalsWidths[level]
 	first, end := floorDiv(window.From+width-1, width), floorDiv(window.To+1, width)
 	if l.count == 0 || !q.takesCells(width) || first >= end {
-		a.listPages(r, level-1, window, q)
+		a.listPages(run, level-1, window, q)
 		return
 	}
 	whole := scan.Window{From: first * width, To: end*width - 1}
@@ -176,10 +190,10 @@ func (a *Across) listPages(r *acrossRun, level int, window scan.Window, q *Query
 	first, end = max(first-l.first, 0), min(end-l.first, int64(l.count))
 	for page := int(first / pageCells); first < end && int64(page*pageCells) < end; page++ {
 		g := grid{width, l.first + int64(page*pageCells), min(pageCells, l.count-page*pageCells)}
-		a.pages = append(a.pages, wantedPage{r.ref, extent{l.pages[page], l.pages[page+1] - l.pages[page]}, g, whole})
+		*pages = append(*pages, wantedPage{r.ref, run, extent{l.pages[page], l.pages[page+1] - l.pages[page]}, g, whole})
 	}
-	a.listPages(r, level-1, scan.Window{From: window.From, To: whole.From - 1}, q)
-	a.listPages(r, level-1, scan.Window{From: whole.To + 1, To: window.To}, q)
+	a.listPages(run, level-1, scan.Window{From: window.From, To: whole.From - 1}, q)
+	a.listPages(run, level-1, scan.Window{From: whole.To + 1, To: window.To}, q)
 }
 
 // listRest lists the times of a member's shares for which no totals have stood. No other share has readings at the times for which some have.
@@ -187,7 +201,7 @@ func (a *Across) listRest(first int32, m Member) {
 	open := noTimes
 	end := func() {
 		if w := intersect(open, m.Window); w.From <= w.To {
-			a.rest = append(a.rest, Member{m.Device, w})
+			a.rest = append(a.rest, Member{m.Device, w, m.Class})
 		}
 		open = noTimes
 	}

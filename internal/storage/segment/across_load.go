@@ -54,6 +54,9 @@ func (held heldSpans) ReadFrames(ref Ref, frames []byte, offset int64) error {
 	return nil
 }
 
+// cachedOnly returns Files in which all that is not in the cache fails to load.
+func (f Files) cachedOnly() Files { return Files{Source: heldSpans(nil), Cache: f.Cache, Task: f.Task} }
+
 // loadedRun has no roster if the run has no totals.
 type loadedRun struct {
 	*run
@@ -84,7 +87,7 @@ func (f Files) loadRuns(sensor string, parts []Part, span keys.Span, window scan
 	var uncached []int
 	var refs []Ref
 	for i := range parts {
-		if load(Files{Source: heldSpans(nil), Cache: f.Cache}, i) != nil {
+		if load(f.cachedOnly(), i) != nil {
 			uncached, refs = append(uncached, i), append(refs, parts[i].Ref)
 		}
 	}
@@ -110,7 +113,9 @@ func (f Files) HasTotals(sensor string, parts []Part, span keys.Span, q Query) (
 
 // wantedPage is a page of a run's totals, of which the cells in a window are wanted.
 type wantedPage struct {
-	ref    Ref
+	ref Ref
+	// run is a position among those of an Across.
+	run    int
 	at     extent
 	grid   grid
 	window scan.Window
@@ -129,12 +134,12 @@ func (p cellPage) within(window scan.Window) []scan.Summary {
 }
 
 // readPages visits the wanted cells. Those of a line's runs lie together, and so share their reads.
-func (a *Across) readPages(files Files, need scan.Need, visit func([]scan.Summary) error) error {
+func (a *Across) readPages(files Files, need scan.Need, visit func(uint8, []scan.Summary) error) error {
 	missing := a.pages[:0]
 	for _, p := range a.pages {
 		if kept, found := files.Cache.get(p.key()).(cellPage); !found {
 			missing = append(missing, p)
-		} else if err := visit(kept.within(p.window)); err != nil {
+		} else if err := visit(a.runs[p.run].classes[0], kept.within(p.window)); err != nil {
 			return err
 		}
 	}
@@ -146,7 +151,7 @@ func (a *Across) readPages(files Files, need scan.Need, visit func([]scan.Summar
 		for i := 0; i < count && err == nil; i++ {
 			var cells cellPage
 			if cells, err = a.decode(held, files.Cache, &missing[i], need); err == nil {
-				err = visit(cells.within(missing[i].window))
+				err = visit(a.runs[missing[i].run].classes[0], cells.within(missing[i].window))
 			}
 		}
 		if err != nil {

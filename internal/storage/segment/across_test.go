@@ -40,8 +40,17 @@ func denseLine(random *rand.Rand, parts int) map[sensorID][]reading {
 // chart gathers summaries by bucket.
 type chart struct {
 	Query
-	buckets map[int64]*scan.Summary
+	buckets map[classBucket]*scan.Summary
+	// class is that of what is added next.
+	class uint8
 }
+
+type classBucket struct {
+	class  uint8
+	bucket int64
+}
+
+func newChart(q Query) chart { return chart{Query: q, buckets: map[classBucket]*scan.Summary{}} }
 
 func (c *chart) bucketOf(time int64) int64 {
 	if c.Width == 0 {
@@ -51,8 +60,8 @@ func (c *chart) bucketOf(time int64) int64 {
 }
 
 func (c *chart) add(t *testing.T, s *scan.Summary) {
-	bucket := c.bucketOf(s.FirstTime)
-	if bucket != c.bucketOf(s.LastTime) {
+	bucket := classBucket{c.class, c.bucketOf(s.FirstTime)}
+	if bucket.bucket != c.bucketOf(s.LastTime) {
 		t.Fatalf("%+v gives the summary %+v", c.Query, *s)
 	}
 	c.buckets[bucket] = cmp.Or(c.buckets[bucket], new(scan.Summary))
@@ -65,7 +74,8 @@ func (c *chart) addReading(t *testing.T, time int64, value float64) {
 
 // read returns how many readings came from totals, and from other summaries.
 func (c *chart) read(t *testing.T, files Files, parts []Part, members []Member) (byTotals, bySummaries int64) {
-	rest, err := (&Across{Keeps: len(members)%2 == 0}).Read(files, "s", parts, members, c.Query, func(cells []scan.Summary) error {
+	rest, err := (&Across{Keeps: len(members)%2 == 0}).Read(files, "s", parts, members, c.Query, func(class uint8, cells []scan.Summary) error {
+		c.class = class
 		for i := range cells {
 			c.add(t, &cells[i])
 			byTotals += cells[i].Count
@@ -74,10 +84,12 @@ func (c *chart) read(t *testing.T, files Files, parts []Part, members []Member) 
 	})
 	check(t, err)
 	var reader Reader
-	reader.Reset(files, "s", parts, true)
-	for _, m := range rest {
+	for i, m := range rest {
+		if i == 0 || len(members)%3 == 0 {
+			reader.Reset(files, "s", parts, len(members)%3 > 0)
+		}
 		q := c.Query
-		q.Device, q.Window = m.Device, m.Window
+		q.Device, q.Window, c.class = m.Device, m.Window, m.Class
 		for reader.Seek(q); ; {
 			piece, err := reader.Next()
 			if check(t, err); piece.Done() {
@@ -85,6 +97,10 @@ func (c *chart) read(t *testing.T, files Files, parts []Part, members []Member) 
 			} else if piece.Summary != nil {
 				c.add(t, piece.Summary)
 				bySummaries += piece.Summary.Count
+			}
+			for i := range piece.Cells {
+				c.add(t, &piece.Cells[i])
+				bySummaries += piece.Cells[i].Count
 			}
 			for i, time := range piece.Times {
 				c.addReading(t, time, piece.Values[i])
@@ -129,20 +145,20 @@ func TestTotalsAndCellsGiveWhatTheReadingsDo(t *testing.T) {
 			files.Source = &elsewhere{memory: source}
 		}
 		for range 8 {
-			got := chart{Query{
+			got := newChart(Query{
 				Window: randomWindow(random, line[ids[0]]), Summaries: true, Only: []scan.Need{scan.NeedSum, scan.NeedExtremes, cellFields}[random.IntN(3)],
 				Width: []int64{0, 15 * second, minute, 5 * minute, 7 * minute, hour}[random.IntN(6)], Origin: []int64{0, 0, 0, -330 * minute, 1}[random.IntN(5)],
-			}, map[int64]*scan.Summary{}}
-			want := chart{got.Query, map[int64]*scan.Summary{}}
+			})
+			want, classes := newChart(got.Query), []int{1, 1, 3, 50}[random.IntN(4)]
 			var members []Member
 			for _, id := range ids {
-				m := Member{id.device, got.Window}
+				m := Member{id.device, got.Window, uint8(random.IntN(classes))}
 				if roll := random.IntN(400); roll == 0 {
 					continue
 				} else if roll < 3 {
 					m.Window = intersect(m.Window, randomWindow(random, line[id]))
 				}
-				members = append(members, m)
+				members, want.class = append(members, m), m.Class
 				wanted := slices.DeleteFunc(slices.Clone(line[id]), func(r reading) bool {
 					return r.time < m.Window.From || r.time > m.Window.To || !parts[r.part].Span.Contains(id.device)
 				})
@@ -174,7 +190,7 @@ func TestAChartOfALineReadsLittleOfItsSegment(t *testing.T) {
 				value = randomValue(random, 0, value)
 				own.values[i] = value
 			}
-			members = append(members, Member{keys.Device("p", "l", fmt.Sprint(1000+device)), everyTime})
+			members = append(members, Member{keys.Device("p", "l", fmt.Sprint(1000+device)), everyTime, 0})
 			err = cmp.Or(err, w.Add("s", members[device].Device, own.times, own.values))
 		}
 		return err
@@ -189,7 +205,7 @@ func TestAChartOfALineReadsLittleOfItsSegment(t *testing.T) {
 		"of some devices of each run": {members[20:240], 5 * minute, 20},
 	} {
 		source.bytes.Store(0)
-		c := chart{Query{Window: everyTime, Summaries: true, Only: cellFields, Width: test.width}, map[int64]*scan.Summary{}}
+		c := newChart(Query{Window: everyTime, Summaries: true, Only: cellFields, Width: test.width})
 		files.Cache = new(Cache)
 		files.Cache.SetLimit(1 << 20)
 		if c.read(t, files, []Part{info.Part()}, test.members); 100*source.bytes.Load() > test.perCent*info.Bytes {

@@ -92,20 +92,20 @@ func (l *lookahead) plan(wanted frameSpan) []frameSpan {
 	pages := &l.r.pages
 	most := max(pages.lastNeeded, growth*(pages.needed-1))
 	spans, bytes := []frameSpan{wanted}, int64(0)
-	addPlace := func(p *openPart, wanted place) {
-		if at, _ := pages.toRead(p, wanted); at.size > 0 && !l.r.files.holds(p.ID) {
+	addPlace := func(x *item, ofCells bool) {
+		p := &l.r.parts[x.part]
+		if at, _ := pages.toRead(pages.locate(p, x.row, ofCells)); at.size > 0 && !l.r.files.holds(p.ID) {
 			from, to := p.framesOf(at)
 			spans, bytes = append(spans, frameSpan{Ref: p.Ref, from: from, to: to}), bytes+to-from
 		}
 	}
 	add := func(x item) bool {
-		p := &l.r.parts[x.part]
 		byCells := l.r.suitsCells(&x)
 		if byCells {
-			addPlace(p, x.row.cells(p.pages))
+			addPlace(&x, true)
 		}
-		if !byCells || !covers(l.r.query.Window, x.Window) {
-			addPlace(p, x.row.chunk())
+		if x.level == chunkLevel && (!byCells || !covers(l.r.query.Window, x.Window)) {
+			addPlace(&x, false)
 		}
 		most--
 		return most > 1 && len(spans) < mostAheadChunks && bytes < mostAheadBytes
@@ -120,29 +120,25 @@ func (l *lookahead) plan(wanted frameSpan) []frameSpan {
 	return spans
 }
 
-// eachChunk visits those of an item that no summary can stand for. It reports false once visit has, or at a table that is not loaded.
+// eachChunk visits those of an item that no summary can stand for, or its cells. It reports false once visit has, or at a table that is not loaded.
 func (l *lookahead) eachChunk(x item, visit func(item) bool) bool {
 	r := l.r
 	p := &r.parts[x.part]
 	switch {
 	case r.summarizes(&x) && (r.query.Summaries || r.query.Settles != nil && (x.row.Max < l.low || x.row.Min > l.high)):
 		return true
-	case x.level <= chunkLevel:
+	case x.level == cellsLevel:
+		return true
+	case x.level == chunkLevel || r.suitsCells(&x):
 		return visit(x)
-	case !p.isLoaded(&r.query, x.level == partLevel):
+	case !p.isLoaded(&r.query, &x):
 		return false
 	}
-	rows, level, _ := p.rows(r.files, r.sensor, &r.query, x.level == partLevel) // It reads nothing.
-	rows = rowsWithin(rows, x.Window, r.query.Window)
-	for i := range rows {
-		if r.query.Backward {
-			i = len(rows) - 1 - i
-		}
-		if !l.eachChunk(r.query.itemOf(&rows[i], x.part, level), visit) {
-			return false
-		}
+	items := p.appendItems(nil, &r.query, &x)
+	if r.query.Backward {
+		slices.Reverse(items)
 	}
-	return true
+	return !slices.ContainsFunc(items, func(own item) bool { return !l.eachChunk(own, visit) })
 }
 
 func joinSpans(spans []frameSpan) []frameSpan {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/contract/scan"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 )
@@ -70,9 +69,9 @@ func TestALongReadOfABucketWaitsForItOnlyAFewTimes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var members []Member
 		for i := range devices {
-			members = append(members, Member{keys.Device("p", "l", fmt.Sprintf("%02d", i)), everyTime})
+			members = append(members, Member{keys.Device("p", "l", fmt.Sprintf("%02d", i)), everyTime, 0})
 		}
-		c, began := chart{Query{Window: everyTime, Summaries: true, Only: cellFields, Width: hour}, map[int64]*scan.Summary{}}, time.Now()
+		c, began := newChart(Query{Window: everyTime, Summaries: true, Only: cellFields, Width: hour}), time.Now()
 		// It waits for the indexes, for rosters that may lie in two pieces, and for the totals.
 		if count, _ := c.read(t, files, parts, members); count != devices*days*day/period || time.Since(began) > 4*time.Second {
 			t.Errorf("totals gave %d readings of the line after %d waits", count, time.Since(began)/time.Second)

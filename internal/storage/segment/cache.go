@@ -17,16 +17,28 @@ type Cache struct {
 	entries     map[cacheKey]*list.Element
 	// byUse has the newest first.
 	byUse list.List
+	// loading has a channel for each key that a reader is loading, which is closed when it has.
+	loading map[cacheKey]chan struct{}
 }
 
-// cacheKey has the offset of a table, or indexOffset. Only that of a piece, a roster or some totals has a size, and only that of merged chunks a calendar.
+// cacheKey has the offset of a table, or indexOffset. Only that of a piece, a roster, a sheet or some totals has a size.
+// The variant is the calendar of merged chunks, the times of a sheet, or a hash of classes.
 type cacheKey struct {
 	id           ID
 	offset, size int64
-	merged       calendar
+	variant      [4]int64
 }
 
-const indexOffset, rosterSize, cellPageSize = -1, -1, -2
+const indexOffset = -1
+
+// These stand for the sizes of what is not a piece.
+const (
+	rosterSize = -1 - iota
+	cellPageSize
+	classPageSize
+	sheetSize
+	cellSheetSize
+)
 
 type cacheEntry struct {
 	key   cacheKey
@@ -34,16 +46,54 @@ type cacheEntry struct {
 	bytes int64
 }
 
-// cached returns what the cache has under a key, or else what load makes. Readers that miss at once all load.
-func cached[T interface{ bytes() int64 }](c *Cache, key cacheKey, load func() (T, error)) (T, error) {
-	if value := c.get(key); value != nil {
+// cached returns what the cache has under a key, or else what load makes. Readers that miss at once wait for the first, but
+// not for long, since that one may have lost its core.
+func cached[T interface{ bytes() int64 }](f Files, key cacheKey, load func() (T, error)) (T, error) {
+	const patience = 50 * time.Millisecond
+	c := f.Cache
+	value := c.get(key)
+	if value == nil {
+		loaded, isFirst := c.begin(key)
+		if isFirst {
+			defer c.end(key, loaded)
+		} else {
+			resume := f.pause(false)
+			select {
+			case <-loaded:
+			case <-time.After(patience):
+			}
+			resume()
+		}
+		value = c.get(key)
+	}
+	if value != nil {
 		return value.(T), nil
 	}
-	value, err := load()
+	fresh, err := load()
 	if err == nil {
-		c.put(key, value, value.bytes())
+		c.put(key, fresh, fresh.bytes())
 	}
-	return value, err
+	return fresh, err
+}
+
+func (c *Cache) begin(key cacheKey) (loaded chan struct{}, isFirst bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if loaded = c.loading[key]; loaded != nil {
+		return loaded, false
+	}
+	if c.loading == nil {
+		c.loading = map[cacheKey]chan struct{}{}
+	}
+	c.loading[key] = make(chan struct{})
+	return c.loading[key], true
+}
+
+func (c *Cache) end(key cacheKey, loaded chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.loading, key)
+	close(loaded)
 }
 
 // Recall returns what Remember was given, or nil.
@@ -125,7 +175,7 @@ func (f Files) ReadFrames(ref Ref, frames []byte, offset int64) error {
 	const smallFileBytes, pieceBytes = 2 << 20, 16 * FrameBytes
 	switch {
 	case f.holds(ref.ID):
-		return f.Source.ReadFrames(ref, frames, offset)
+		return f.readLocal(ref, frames, offset)
 	case ref.Bytes <= smallFileBytes && len(frames) <= pieceBytes && !ref.Bin.IsArchive():
 		return Buffered{distant(f), f.Cache, pieceBytes}.ReadFrames(ref, frames, offset)
 	}
@@ -167,11 +217,7 @@ func (f Files) pause(forBucket bool) (resume func()) {
 }
 
 func (f Files) index(ref Ref) (*index, error) {
-	return cached(f.Cache, cacheKey{id: ref.ID, offset: indexOffset}, func() (*index, error) { return readIndex(f, ref) })
-}
-
-func (f Files) table(ref Ref, at extent, merged calendar) (*table, error) {
-	return cached(f.Cache, cacheKey{id: ref.ID, offset: at.offset, merged: merged}, func() (*table, error) { return loadTable(f, ref, at, merged) })
+	return cached(f, cacheKey{id: ref.ID, offset: indexOffset}, func() (*index, error) { return readIndex(f, ref) })
 }
 
 // Buffered is a Source that reads a slow one in pieces of Bytes, which must be whole frames, and keeps those in a cache.
@@ -190,9 +236,11 @@ func (b Buffered) ReadFrames(ref Ref, frames []byte, offset int64) error {
 	if offset+int64(len(frames)) > ref.Bytes {
 		return errMalformed(ref)
 	}
+	files, _ := b.Source.(Files)
+	files.Cache = b.Cache
 	for len(frames) > 0 {
 		start := offset - offset%b.Bytes
-		held, err := cached(b.Cache, cacheKey{id: ref.ID, offset: start, size: b.Bytes}, func() (piece, error) {
+		held, err := cached(files, cacheKey{id: ref.ID, offset: start, size: b.Bytes}, func() (piece, error) {
 			p := make(piece, min(b.Bytes, ref.Bytes-start))
 			return p, b.Source.ReadFrames(ref, p, start)
 		})

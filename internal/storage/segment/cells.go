@@ -36,33 +36,61 @@ func (g grid) window(i int) scan.Window {
 	return scan.Window{From: from, To: from + g.width - 1}
 }
 
-// gridOfChunk returns the finest in which the cells take about a tenth as much as their readings, or less. The rule is part of the format.
-func gridOfChunk(w scan.Window, readings int64) grid {
+// gridOfRow returns the finest in which a row's cells take about a tenth as much as their readings, or less. The rule is part of the format.
+func gridOfRow(r *row) grid {
 	for _, rule := range [...]struct{ width, leastReadings int64 }{{minute, 48}, {5 * minute, 24}, {15 * minute, 24}, {hour, 24}} {
 		// The cells at its ends may be nearly empty.
-		if g := gridOver(w, rule.width, readings/rule.leastReadings+1); g.count > 0 {
+		if g := gridOver(r.window(), rule.width, min(r.Count/rule.leastReadings+1, mostCells)); g.count > 0 {
 			return g
 		}
 	}
 	return grid{}
 }
 
-// appendChunkCells appends nothing if the chunk lies in one cell, which its row stands for.
-func (c *chunkCoder) appendChunkCells(dst []byte, times []int64, values []float64, scale uint8) []byte {
-	g := gridOfChunk(scan.Window{From: times[0], To: times[len(times)-1]}, int64(len(times)))
+// cellsBuilder makes those of one row.
+type cellsBuilder struct {
+	grid  grid
+	cells []scan.Summary
+	// scale is the highest of the chunks'.
+	scale uint8
+}
+
+// start reports whether a row has cells. It has none if it lies in one, which it stands for.
+func (b *cellsBuilder) start(r *row) bool {
+	g := gridOfRow(r)
 	if g.count < 2 {
+		g.count = 0
+	}
+	b.startGrid(g)
+	return g.count > 0
+}
+
+func (b *cellsBuilder) startGrid(g grid) {
+	b.grid, b.scale, b.cells = g, 0, resize(b.cells, g.count)
+	clear(b.cells)
+}
+
+// positionOf returns that of a time's cell, or of the last if it has none.
+func (b *cellsBuilder) positionOf(time int64) int {
+	return int(min(uint64(time-b.grid.window(0).From)/uint64(b.grid.width), uint64(len(b.cells)-1)))
+}
+
+// add takes the readings of one of the row's chunks, and the scale of their values.
+func (b *cellsBuilder) add(times []int64, values []float64, scale uint8) {
+	for b.scale = max(b.scale, scale); len(times) > 0 && len(b.cells) > 0; {
+		i := b.positionOf(times[0])
+		last := b.grid.window(i).To
+		n := max(sort.Search(len(times), func(k int) bool { return times[k] > last }), 1)
+		block.AddValues(&b.cells[i], values[:n], cellFields)
+		times, values = times[n:], values[n:]
+	}
+}
+
+func (b *cellsBuilder) append(dst []byte, c *chunkCoder) []byte {
+	if len(b.cells) == 0 {
 		return dst
 	}
-	c.cells = resize(c.cells, g.count)
-	clear(c.cells)
-	for i := range c.cells {
-		last := g.window(i).To
-		if n := sort.Search(len(times), func(k int) bool { return times[k] > last }); n > 0 {
-			block.AddValues(&c.cells[i], values[:n], cellFields)
-			times, values = times[n:], values[n:]
-		}
-	}
-	return c.appendCells(dst, c.cells, scale)
+	return c.appendCells(dst, b.cells, b.scale)
 }
 
 // A cell of decimals is stored in whole numbers of their last place, which need few bits: its sum, and the sum of its squared
@@ -176,54 +204,53 @@ func (c *chunkCoder) readColumn(in *wire.Reader, n int) []float64 {
 	return c.values
 }
 
-// suitsCells reports whether an item is a chunk whose cells would spare the query some decoding.
+// suitsCells reports whether an item is a row whose cells would spare the query some work.
 func (r *Reader) suitsCells(x *item) bool {
-	if x.level != chunkLevel || x.row.cellsSize == 0 || r.query.Only == 0 {
+	q := &r.query
+	if q.Only == 0 || !x.isWhole() || x.row.cells.size == 0 {
 		return false
 	}
-	g, wanted := gridOfChunk(x.Window, x.row.Count), intersect(x.Window, r.query.Window)
-	return g.count > 0 && r.query.takesCells(g.width) && (wanted == x.Window || wanted.To-wanted.From >= 2*g.width) && len(r.deletedIn(x)) == 0
+	g, wanted := gridOfRow(x.row), intersect(x.Window, q.summarized)
+	least := 2 * g.width
+	if x.level == dayLevel {
+		// A day's cells take as long to read as an hour's readings. Its hours are quicker than either, once their leaves are loaded.
+		least = max(least, (x.To-x.From)/(day/hour))
+		if byHours := q.Width%hour == 0 && (q.Width == 0 || q.Origin%hour == 0); byHours && r.pages.wide {
+			return false
+		} else if byHours {
+			least *= 2
+		}
+	}
+	return g.count > 0 && q.takesCells(g.width) && (wanted == x.Window || wanted.To-wanted.From >= least) && len(r.deletedIn(x)) == 0
 }
 
-// openChunk makes a chunk's slices pending: a summary of its whole cells in each bucket, and its readings on either side of those.
-func (r *Reader) openChunk(x item) error {
+// openCells makes a row's slices pending: its cells that lie in the window, and its readings on either side of those.
+func (r *Reader) openCells(x item) error {
 	q, p := &r.query, &r.parts[x.part]
 	r.remote.r, r.remote.current = r, nil
-	encoded, err := r.pages.bytesAt(&r.remote, p, x.row.cells(p.pages))
+	encoded, err := r.pages.bytesAt(&r.remote, p, x.row, true)
 	if err != nil {
 		return err
 	}
-	cells, err := r.coder.readCells(encoded, gridOfChunk(x.Window, x.row.Count), q.Only)
-	if err != nil {
+	cells, err := r.coder.readCells(encoded, gridOfRow(x.row), q.Only)
+	if err != nil || len(cells) < 2 {
 		return errMalformed(p.Ref)
 	}
-	before, after := noTimes, noTimes
-	r.cells, r.cluster = r.cells[:0], r.cluster[:0]
-	for i := range cells {
-		cell := &cells[i]
-		own, n := intersect(scan.Window{From: cell.FirstTime, To: cell.LastTime}, x.Window), len(r.cells)
-		switch {
-		case !overlap(own, q.Window):
-		case own.From < q.Window.From:
-			before = own
-		case own.To > q.Window.To:
-			after = own
-		case n > 0 && (q.Width == 0 || q.Width > own.To-r.cells[n-1].FirstTime && q.inOneBucket(scan.Window{From: r.cells[n-1].FirstTime, To: own.To})):
-			block.Merge(&r.cells[n-1].Summary, cell, q.Only)
-			r.cells[n-1].LastTime = own.To
-		default:
-			cell.FirstTime, cell.LastTime = own.From, own.To
-			r.cells = append(r.cells, row{Summary: *cell})
+	cells[0].FirstTime, cells[len(cells)-1].LastTime = x.From, x.To
+	r.cells, r.cluster = cellPage(cells).within(q.summarized), r.cluster[:0]
+	// With no such cell, the slices part after the first, so that neither is all of the row.
+	inner := scan.Window{From: cells[0].LastTime + 1, To: cells[0].LastTime}
+	if len(r.cells) > 0 {
+		inner = scan.Window{From: r.cells[0].FirstTime, To: r.cells[len(r.cells)-1].LastTime}
+	}
+	for _, slice := range [...]item{
+		{scan.Window{From: x.From, To: inner.From - 1}, x.row, x.part, x.level},
+		{Window: inner, level: cellsLevel},
+		{scan.Window{From: inner.To + 1, To: x.To}, x.row, x.part, x.level},
+	} {
+		if slice.From <= slice.To && overlap(slice.Window, q.Window) {
+			r.cluster = append(r.cluster, slice)
 		}
-	}
-	if before != noTimes {
-		r.cluster = append(r.cluster, item{before, x.row, x.part, sliceLevel})
-	}
-	for i := range r.cells {
-		r.cluster = append(r.cluster, item{r.cells[i].window(), &r.cells[i], x.part, sliceLevel})
-	}
-	if after != noTimes {
-		r.cluster = append(r.cluster, item{after, x.row, x.part, sliceLevel})
 	}
 	r.push(r.cluster)
 	return nil

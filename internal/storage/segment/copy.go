@@ -86,11 +86,7 @@ func (f Files) EverySensor(part Part, passes func(sensor string, device keys.Key
 		if r.first >= part.Span.End || r.last < part.Span.Start {
 			continue
 		}
-		smaller := r.chunks
-		if r.days.size > 0 {
-			smaller = r.days
-		}
-		t, err := f.table(part.Ref, smaller, calendar{})
+		t, err := f.topTable(part.Ref, &r, false)
 		if err != nil {
 			return false, err
 		}

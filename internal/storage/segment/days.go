@@ -34,37 +34,45 @@ func (q *Query) suitsDays(r *run) bool {
 	return (q.Summaries || q.Settles != nil) && r.days.size > 0 && covers && q.calendar.length > 0
 }
 
-// daysOf returns a table in which one row, of no size, stands for several chunks of a device that lie in one day. Other chunks keep
-// their own. It overwrites the chunks' table.
-func (c calendar) daysOf(chunks *table) *table {
-	days := chunks.rows[:0]
-	for device := range chunks.devices {
-		rest := chunks.rows[chunks.starts[device]:chunks.starts[device+1]]
-		for chunks.starts[device] = int32(len(days)); len(rest) > 0; {
-			merged := rest[0]
-			s := &merged.Summary
-			_, into := types.FloorDivide(s.FirstTime%c.length-c.phase, c.length)
-			for rest = rest[1:]; len(rest) > 0 && uint64(rest[0].LastTime-s.FirstTime) < uint64(c.length-into); rest = rest[1:] {
-				block.Merge(s, &rest[0].Summary, ^scan.Need(0))
-				merged.size = 0
+// daysOf returns a table in which one row, with no place, stands for several chunks of a device that lie in one day. Other chunks keep
+// their own. It is given all the tables of a run's chunks.
+func (c calendar) daysOf(chunks []*table) *table {
+	devices := chunks[0].devices
+	days := &table{devices: devices, starts: make([]int32, len(devices)+1)}
+	for device := range devices {
+		var day *row
+		var left uint64
+		for _, t := range chunks {
+			for _, chunk := range t.of(device) {
+				if day != nil && uint64(chunk.LastTime-day.FirstTime) < left {
+					block.Merge(&day.Summary, &chunk.Summary, ^scan.Need(0))
+					day.chunk, day.cells = place{}, place{}
+					continue
+				}
+				_, into := types.FloorDivide(chunk.FirstTime%c.length-c.phase, c.length)
+				days.rows = append(days.rows, chunk)
+				day, left = &days.rows[len(days.rows)-1], uint64(c.length-into)
 			}
-			days = append(days, merged)
 		}
+		days.starts[device+1] = int32(len(days.rows))
 	}
-	chunks.starts[len(chunks.devices)] = int32(len(days))
-	return &table{devices: chunks.devices, starts: chunks.starts, rows: slices.Clone(days), pages: chunks.pages}
+	days.rows = slices.Clone(days.rows)
+	return days
 }
 
-// itemOf returns the item for one of the rows that a part has given the query at a level.
-func (q *Query) itemOf(r *row, part int32, at level) item {
-	if r.size > 0 && q.calendar != utcDays {
-		at = chunkLevel
+// calendarFor returns that of the days from which the query starts on a run, or the zero calendar if it starts from the chunks.
+func (q *Query) calendarFor(r *run) calendar {
+	switch {
+	case q.suitsDays(r):
+		return q.calendar
+	case len(r.leaves) > 0:
+		return utcDays
 	}
-	return item{r.window(), r, part, at}
+	return calendar{}
 }
 
-// heldDays has a run's tables for the last two calendars, as on either side of a change of clocks.
-type heldDays [2]struct {
+// heldDays has a run's tables for the last three calendars: that of the file, and those on either side of a change of clocks.
+type heldDays [3]struct {
 	calendar
 	*table
 }
@@ -78,10 +86,7 @@ func (h *heldDays) find(c calendar) *table {
 	return nil
 }
 
-// place returns where a calendar's table is or belongs.
-func (h *heldDays) place(c calendar) **table {
-	if h[0].calendar != c {
-		h[1], h[0].calendar, h[0].table = h[0], c, h.find(c)
-	}
-	return &h[0].table
+func (h *heldDays) keep(c calendar, t *table) {
+	copy(h[1:], h[:])
+	h[0].calendar, h[0].table = c, t
 }

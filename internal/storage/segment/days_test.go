@@ -31,7 +31,7 @@ func TestLocalDaysAndShiftsTakeOneSummaryEach(t *testing.T) {
 	}
 	// Each of these days starts within a chunk, which is read without the chunks' own table.
 	q := Query{Device: id.device, Window: everyTime, Summaries: true, Origin: -11 * hour / 2, Width: day}
-	if summarized := checkQuery(t, &reader, q, all); summarized != len(all)*23/24 || reader.parts[0].chunks != nil {
+	if summarized := checkQuery(t, &reader, q, all); summarized != len(all)*23/24 || len(reader.parts[0].chunks) > 0 {
 		t.Errorf("%d of %d readings came as summaries, and the chunks' table is %p", summarized, len(all), reader.parts[0].chunks)
 	}
 }

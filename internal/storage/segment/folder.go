@@ -180,11 +180,15 @@ func (f *Folder) Find(id ID) (Copy, bool) {
 
 // ReadFrames implements Source. It marks a copy that it finds damaged.
 func (f *Folder) ReadFrames(ref Ref, frames []byte, offset int64) error {
+	return f.read(ref, frames, offset, vfs.File.ReadAt)
+}
+
+func (f *Folder) read(ref Ref, frames []byte, offset int64, read readAt) error {
 	c, found := f.Find(ref.ID)
 	if !found {
 		return fmt.Errorf("%w: %s", ErrAbsent, ref.ID)
 	}
-	err := f.open.readFrames(f.disk, openKey{copy: c.File}, func() string { return f.path(c.File) }, ref, frames, offset)
+	err := f.open.readFrames(f.disk, openKey{copy: c.File}, func() string { return f.path(c.File) }, ref, frames, offset, read)
 	if errors.Is(err, ErrDamaged) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -223,7 +227,7 @@ func (d *Draft) Write(data []byte) (int, error) { return d.file.Write(data) }
 
 // ReadFrames implements Source.
 func (d *Draft) ReadFrames(ref Ref, frames []byte, offset int64) error {
-	return d.open.readFrames(d.folder.disk, openKey{name: d.path}, func() string { return d.path }, ref, frames, offset)
+	return d.open.readFrames(d.folder.disk, openKey{name: d.path}, func() string { return d.path }, ref, frames, offset, vfs.File.ReadAt)
 }
 
 // Discard deletes the draft.

@@ -2,7 +2,7 @@
 // name and time, with neighbouring devices side by side and with summaries by hour and by day.
 //
 // A run is one sensor name of up to 128 devices of a line. Its readings lie in chunks, by hour and then by device.
-// A cell summarizes a fixed stretch of time. A chunk has cells of a few minutes, and a run has totals: cells of all its devices together.
+// A cell summarizes a fixed stretch of time. A device's day has cells of a few minutes, and a run has totals: cells of all its devices together.
 // After all the chunks and their cells come the totals, each run's table of chunks, each run's table of days, and the index of runs.
 // docs/internals/formats/segments.md specifies the bytes.
 //

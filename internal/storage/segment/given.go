@@ -1,6 +1,10 @@
 package segment
 
-import "encoding/hex"
+import (
+	"encoding/hex"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // givenFile is one that an operator has put into a Folder, under the bare id by which backups and buckets name it. It is a Source.
 type givenFile struct {
@@ -11,7 +15,7 @@ type givenFile struct {
 // ReadFrames implements Source.
 func (g givenFile) ReadFrames(ref Ref, frames []byte, offset int64) error {
 	f := g.folder
-	return f.open.readFrames(f.disk, openKey{name: g.name}, func() string { return f.disk.PathJoin(f.dir, g.name) }, ref, frames, offset)
+	return f.open.readFrames(f.disk, openKey{name: g.name}, func() string { return f.disk.PathJoin(f.dir, g.name) }, ref, frames, offset, vfs.File.ReadAt)
 }
 
 // takeIn makes a copy of a givenFile, unless the folder has a sound one. The file itself stays the operator's.

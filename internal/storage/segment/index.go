@@ -17,7 +17,7 @@ import (
 // Format is a segment's last byte. Every release reads all the earlier ones.
 type Format uint8
 
-// Plain is the format of releases up to 0.5.0. Summarized adds cells, totals and marks.
+// Plain is the format of releases up to 0.5.0. Summarized adds cells, totals, leaves and marks.
 const (
 	Plain Format = 1 + iota
 	Summarized
@@ -44,6 +44,58 @@ type run struct {
 	window       scan.Window
 	// roster is empty if it has no totals.
 	roster extent
+	// leaves are the tables that make up chunks. A run of a Summarized segment has them if it has days, and its cells are then those of the days.
+	leaves []leaf
+}
+
+// leaf is the table of a run's chunks that start in an hour or a few. It has the devices of the run's days.
+type leaf struct {
+	table, chunks extent
+	// window ends no earlier than that of the leaf before.
+	window scan.Window
+}
+
+// leavesIn returns the positions of those that may have readings in a window.
+func (r *run) leavesIn(w scan.Window) (first, end int) {
+	first = sort.Search(len(r.leaves), func(i int) bool { return r.leaves[i].window.To >= w.From })
+	for end = first; end < len(r.leaves) && r.leaves[end].window.From <= w.To; {
+		end++
+	}
+	return first, end
+}
+
+// daysLayout is that of its table of days.
+func (r *run) daysLayout() layout {
+	if len(r.leaves) == 0 {
+		return layout{isDays: true}
+	}
+	return layout{start: r.leaves[len(r.leaves)-1].chunks.end(), isDays: true}
+}
+
+func (r *run) appendLeaves(dst []byte) []byte {
+	last := r.window.From
+	dst = wire.AppendUint(dst, len(r.leaves))
+	for _, l := range r.leaves {
+		dst = wire.AppendInt(wire.AppendInt(wire.AppendInt(wire.AppendInt(dst, l.table.size), l.chunks.size), l.window.From-last), l.window.To-l.window.From)
+		last = l.window.To
+	}
+	return dst
+}
+
+func (r *run) readLeaves(in *wire.Reader) {
+	last := leaf{extent{offset: r.chunks.offset}, extent{offset: r.start}, scan.Window{To: r.window.From}}
+	r.leaves = make([]leaf, in.Count())
+	for i := range r.leaves {
+		l := &r.leaves[i]
+		l.table, l.chunks, l.window.From = extent{last.table.end(), in.Int()}, extent{last.chunks.end(), in.Int()}, last.window.To+in.Int()
+		l.window.To = l.window.From + in.Int()
+		if last = *l; l.table.size <= 0 || l.table.size > r.chunks.size {
+			in.Fail()
+		}
+	}
+	if len(r.leaves) == 0 || last.table.end() != r.chunks.end() {
+		in.Fail()
+	}
 }
 
 func compareRuns(a, b run) int {
@@ -57,9 +109,9 @@ type index struct {
 }
 
 func (x *index) bytes() (total int64) {
-	const runBytes = 120
+	const runBytes, leafBytes = 152, 48
 	for _, r := range x.runs {
-		total += runBytes + int64(len(r.sensor)+len(r.first)+len(r.last))
+		total += runBytes + int64(leafBytes*len(r.leaves)+len(r.sensor)+len(r.first)+len(r.last))
 	}
 	return total
 }
@@ -87,6 +139,9 @@ func appendIndex(dst []byte, runs []run, format Format) []byte {
 		if format >= Summarized {
 			dst = wire.AppendInt(wire.AppendInt(dst, r.roster.offset-last.roster.end()), r.roster.size)
 		}
+		if format >= Summarized && r.days.size > 0 {
+			dst = r.appendLeaves(dst)
+		}
 		last = r
 	}
 	return append(binary.LittleEndian.AppendUint32(dst, uint32(len(dst)-start)), byte(format))
@@ -96,9 +151,9 @@ func appendIndex(dst []byte, runs []run, format Format) []byte {
 func errMalformed(ref Ref) error { return fmt.Errorf("segment %s: %w", ref.ID, wire.ErrMalformed) }
 
 func readIndex(source Source, ref Ref) (*index, error) {
-	// That holds the index of a few lines.
-	const usualBytes = 2 * payloadBytes
+	// That holds the index of a few lines, with the leaves of a large file.
 	end := ref.payloadBytes()
+	usualBytes := max(2*payloadBytes, min(end/4096, 16*payloadBytes))
 	tail, _, err := read(source, ref, extent{max(end-usualBytes, 0), min(end, usualBytes)}, nil)
 	if err != nil {
 		return nil, err
@@ -127,6 +182,9 @@ func readIndex(source Source, ref Ref) (*index, error) {
 		r.window = scan.Window{From: last.window.From + in.Int(), To: last.window.To + in.Int()}
 		if format >= Summarized {
 			r.roster = extent{last.roster.end() + in.Int(), in.Int()}
+		}
+		if format >= Summarized && r.days.size > 0 {
+			r.readLeaves(&in)
 		}
 		last = *r
 	}

@@ -36,19 +36,22 @@ type openKey struct {
 
 const mostOpenFiles = 32
 
-func (o *openFiles) readFrames(disk vfs.FS, key openKey, path func() string, ref Ref, frames []byte, offset int64) (err error) {
+var errNotResident = errors.New("some frames of a segment are only on the disk")
+
+// readAt is vfs.File.ReadAt, or readResident.
+type readAt func(file vfs.File, data []byte, offset int64) (int, error)
+
+func (o *openFiles) readFrames(disk vfs.FS, key openKey, path func() string, ref Ref, frames []byte, offset int64, read readAt) (err error) {
 	file := o.take(key)
 	if file.File == nil {
 		file.File, err = durable.Open(disk, path(), ErrDamaged)
 	}
 	if err == nil {
 		var n int
-		if n, err = file.ReadAt(frames, offset); n == len(frames) {
+		if n, err = read(file.File, frames, offset); n == len(frames) {
 			err = ref.CheckFrames(frames, offset)
 		}
-		if spare := o.giveBack(file, err == nil); spare != nil {
-			_ = spare.Close() // It was only read.
-		}
+		o.giveBack(file, err == nil || errors.Is(err, errNotResident))
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("%w: %s is missing or cut short", ErrDamaged, path())
@@ -69,8 +72,14 @@ func (o *openFiles) take(key openKey) openFile {
 	return openFile{key: key, closings: o.closings}
 }
 
-// giveBack returns a file to close, or nil.
-func (o *openFiles) giveBack(file openFile, sound bool) (spare vfs.File) {
+func (o *openFiles) giveBack(file openFile, sound bool) {
+	if spare := o.keep(file, sound); spare != nil {
+		_ = spare.Close() // It was only read.
+	}
+}
+
+// keep returns a file to close, or nil.
+func (o *openFiles) keep(file openFile, sound bool) (spare vfs.File) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if !sound || file.closings != o.closings {

@@ -24,8 +24,11 @@ type pages struct {
 
 // pageKey leaves out the run, so that the next run's pages take the places of this one's.
 type pageKey struct {
-	part         *openPart
-	sensor, page int32
+	part   *openPart
+	sensor int32
+	// hour is 0 for the cells of days.
+	hour    int64
+	ofCells bool
 }
 
 // page is the data at an offset of a segment.
@@ -45,9 +48,21 @@ func (s *pages) turn(sensor string) {
 	}
 }
 
-// toRead returns what must be read for a place in a part's current run, which may be nothing, and whether that is a page.
-func (s *pages) toRead(p *openPart, r place) (_ extent, isPage bool) {
-	held, wanted := s.held[pageKey{p, s.sensor, r.page}], extent{p.run.start + r.offset, r.size}
+// locate returns where a row's chunk or cells lie in a part's current run.
+func (s *pages) locate(p *openPart, r *row, ofCells bool) (pageKey, place) {
+	key := pageKey{part: p, sensor: s.sensor, ofCells: ofCells}
+	if r.chunk.size > 0 {
+		key.hour = floorDiv(r.FirstTime, hour)
+	}
+	if ofCells {
+		return key, r.cells
+	}
+	return key, r.chunk
+}
+
+// toRead returns what must be read for a place, which may be nothing, and whether that is a page.
+func (s *pages) toRead(key pageKey, r place) (_ extent, isPage bool) {
+	held, wanted := s.held[key], r.extent()
 	if held.offset <= wanted.offset && wanted.end() <= held.offset+int64(len(held.data)) {
 		return extent{}, false
 	}
@@ -55,17 +70,17 @@ func (s *pages) toRead(p *openPart, r place) (_ extent, isPage bool) {
 	if s.lastNeeded > 0 {
 		shares = min(shares, 2*s.lastNeeded)
 	}
-	size := min(maxPageBytes/shares/int64(len(s.sensors)), p.pages[r.page+1]-r.offset)
+	size := min(maxPageBytes/shares/int64(len(s.sensors)), int64(r.ahead))
 	if !s.wide || size <= wanted.size || s.bytes-int64(len(held.memory))+size > maxPageBytes {
 		return wanted, false
 	}
 	return extent{wanted.offset, size}, true
 }
 
-// bytesAt returns those of a place in a part's current run. They are valid until the next call.
-func (s *pages) bytesAt(source Source, p *openPart, r place) (data []byte, err error) {
-	key, wanted := pageKey{p, s.sensor, r.page}, extent{p.run.start + r.offset, r.size}
-	held := s.held[key]
+// bytesAt returns a row's chunk or cells, which are valid until the next call.
+func (s *pages) bytesAt(source Source, p *openPart, of *row, ofCells bool) (data []byte, err error) {
+	key, r := s.locate(p, of, ofCells)
+	held, wanted := s.held[key], r.extent()
 	s.needed++
 	if end := held.offset + int64(len(held.data)); held.offset <= wanted.offset && wanted.end() <= end {
 		if wanted.end() == end {
@@ -73,7 +88,7 @@ func (s *pages) bytesAt(source Source, p *openPart, r place) (data []byte, err e
 		}
 		return held.data[wanted.offset-held.offset:][:wanted.size], nil
 	}
-	at, isPage := s.toRead(p, r)
+	at, isPage := s.toRead(key, r)
 	if !isPage {
 		data, s.single, err = read(source, p.Ref, wanted, s.single)
 		return data, err

@@ -30,8 +30,9 @@ type Query struct {
 	Settles func(*scan.Summary) bool
 	// Deleted, if set, returns the times to leave out of the part at a position, as windows in order that do not overlap.
 	Deleted func(part int) []scan.Window
-	// Seek sets calendar.
-	calendar calendar
+	// Seek sets calendar, and the times in which summaries may stand for readings.
+	calendar   calendar
+	summarized scan.Window
 }
 
 func (q *Query) inOneBucket(w scan.Window) bool {
@@ -40,18 +41,19 @@ func (q *Query) inOneBucket(w scan.Window) bool {
 
 // takesCells reports whether cells of some width have what the query needs, and each lie in one of its buckets.
 func (q *Query) takesCells(width int64) bool {
-	return q.Summaries && q.Only != 0 && q.Only&^cellFields == 0 && (q.Width == 0 || q.Width%width == 0 && q.Origin%width == 0)
+	return q.Summaries && !q.Backward && q.Only != 0 && q.Only&^cellFields == 0 && (q.Width == 0 || q.Width%width == 0 && q.Origin%width == 0)
 }
 
-// Piece is some readings, oldest first, or else their Summary. It is empty after the last.
+// Piece is some readings, oldest first, or else their Summary, or Cells that each have one of some. It is empty after the last.
 type Piece struct {
 	Summary *scan.Summary
+	Cells   []scan.Summary
 	Times   []int64
 	Values  []float64
 }
 
 // Done reports whether the piece is empty.
-func (p Piece) Done() bool { return p.Summary == nil && len(p.Times) == 0 }
+func (p Piece) Done() bool { return p.Summary == nil && len(p.Cells) == 0 && len(p.Times) == 0 }
 
 // Reader reads one sensor name from some parts, a device at a time, and is quickest if those rise. The parts may
 // overlap in time. If several have a reading of the same sensor and time, any one of those is read.
@@ -72,11 +74,11 @@ type Reader struct {
 	ahead  int
 	coder  chunkCoder
 	merged readings
-	// cells has the summaries of the chunk that was opened last.
-	cells []row
+	// cells has those that are pending.
+	cells []scan.Summary
 }
 
-// item is a part, or one of its days or chunks, or a slice of a chunk: some of its cells, or the readings beside those.
+// item is a part, or some times of one of its days or chunks, or the reader's cells.
 type item struct {
 	scan.Window
 	row   *row
@@ -84,10 +86,13 @@ type item struct {
 	level level
 }
 
+// isWhole reports whether it is all of a row.
+func (x *item) isWhole() bool { return x.row != nil && x.Window == x.row.window() }
+
 type level uint8
 
 const (
-	sliceLevel level = iota
+	cellsLevel level = iota
 	chunkLevel
 	dayLevel
 	partLevel
@@ -151,7 +156,7 @@ func (r *Reader) Seek(q Query) {
 	if last := r.query.Window; q.Device != r.query.Device || q.Window.From < last.From || q.Window.To > last.To || q.Window == last {
 		r.pages.needed, r.pages.lastNeeded, r.ahead = 0, r.pages.needed, 1
 	}
-	q.calendar = calendarOf(&q)
+	q.calendar, q.summarized = calendarOf(&q), q.Window
 	r.query, r.pending, r.cluster = q, r.pending[:0], r.cluster[:0]
 	for i := range r.parts {
 		if p := &r.parts[i]; q.Window.From <= q.Window.To && overlap(p.Window, q.Window) && p.Span.Contains(q.Device) {
@@ -190,6 +195,9 @@ func (r *Reader) Next() (Piece, error) {
 		}
 		next := r.pending[first:]
 		switch q, x := &r.query, &next[0]; {
+		case top == cellsLevel:
+			r.pending = r.pending[:first]
+			return Piece{Cells: r.cells}, nil
 		case q.Summaries && len(next) == 1 && r.summarizes(x):
 			r.pending = r.pending[:first]
 			return Piece{Summary: &x.row.Summary}, nil
@@ -197,10 +205,10 @@ func (r *Reader) Next() (Piece, error) {
 			r.pending = r.pending[:first]
 		case len(next) == 1 && r.suitsCells(x):
 			r.pending = r.pending[:first]
-			if err := r.openChunk(*x); err != nil {
+			if err := r.openCells(*x); err != nil {
 				return Piece{}, err
 			}
-		case top <= chunkLevel:
+		case top == chunkLevel:
 			r.pending = r.pending[:first]
 			if piece, err := r.decode(next); err != nil || !piece.Done() {
 				return piece, err
@@ -216,10 +224,7 @@ func (r *Reader) Next() (Piece, error) {
 
 func (r *Reader) summarizes(x *item) bool {
 	q := &r.query
-	if x.level == sliceLevel {
-		return x.row.size == 0
-	}
-	return x.row != nil && covers(q.Window, x.Window) && q.inOneBucket(x.Window) && len(r.deletedIn(x)) == 0
+	return x.isWhole() && covers(q.summarized, x.Window) && q.inOneBucket(x.Window) && len(r.deletedIn(x)) == 0
 }
 
 func (r *Reader) deletedIn(x *item) []scan.Window {
@@ -241,17 +246,15 @@ func (r *Reader) expand(first int, top level) error {
 			continue
 		}
 		p := &r.parts[x.part]
-		if coarse := top == partLevel; !p.isLoaded(&r.query, coarse) && (coarse || !r.files.holds(p.ID)) {
-			r.loadAhead(r.pending[:i+1], coarse)
+		if !p.isLoaded(&r.query, &x) {
+			if top == partLevel || !r.files.holds(p.ID) {
+				r.loadAhead(r.pending[:i+1], top == partLevel)
+			}
+			if err := p.load(r.files, r.sensor, &r.query, &x); err != nil {
+				return err
+			}
 		}
-		rows, level, err := p.rows(r.files, r.sensor, &r.query, top == partLevel)
-		if err != nil {
-			return err
-		}
-		rows = rowsWithin(rows, x.Window, r.query.Window)
-		for k := range rows {
-			r.cluster = append(r.cluster, r.query.itemOf(&rows[k], x.part, level))
-		}
+		r.cluster = p.appendItems(r.cluster, &r.query, &x)
 	}
 	r.pending = r.pending[:first]
 	r.push(r.cluster)
@@ -295,7 +298,7 @@ func (r *Reader) decode(chunks []item) (Piece, error) {
 		x, start := &chunks[i], len(all.times)
 		p := &r.parts[x.part]
 		r.remote.r, r.remote.current = r, chunks[i+1:]
-		chunk, err := r.pages.bytesAt(&r.remote, p, x.row.chunk())
+		chunk, err := r.pages.bytesAt(&r.remote, p, x.row, false)
 		if err != nil {
 			return Piece{}, err
 		}

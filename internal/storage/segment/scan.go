@@ -64,11 +64,7 @@ func (s Scan) eachSensor(reader *Reader, visit func(sensor string, device keys.K
 				if r.first >= span.End || !overlap(r.window, s.Window) {
 					continue
 				}
-				smaller := r.chunks
-				if r.days.size > 0 {
-					smaller = r.days
-				}
-				t, err := s.Files.table(part.Ref, smaller, calendar{})
+				t, err := s.Files.topTable(part.Ref, &r, false)
 				if err != nil {
 					return err
 				}

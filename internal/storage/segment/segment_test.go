@@ -381,9 +381,9 @@ func TestAReadTakesOnlyWhatItNeeds(t *testing.T) {
 		query          Query
 		reads, perMill int64
 	}{
-		"a day's summary":    {Query{Window: everyTime, Summaries: true}, 2, 10},
-		"hourly summaries":   {Query{Window: everyTime, Summaries: true, Width: hour}, 2, 40},
-		"an hour's readings": {Query{Window: scan.Window{From: hour / 2, To: hour * 3 / 2}}, 4, 130},
+		"a day's summary":    {Query{Window: everyTime, Summaries: true}, 2, 15},
+		"hourly summaries":   {Query{Window: everyTime, Summaries: true, Width: hour}, 3, 30},
+		"an hour's readings": {Query{Window: scan.Window{From: hour / 2, To: hour * 3 / 2}}, 5, 100},
 	} {
 		source.reads.Store(0)
 		source.bytes.Store(0)

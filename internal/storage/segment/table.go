@@ -13,45 +13,50 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// row is the summary of one device's chunk, or of its chunks that start on one day.
+// row is the summary of one device's chunk, or of its chunks that start on one day. A day's chunk has no size.
 type row struct {
 	scan.Summary
-	// A chunk is size bytes at an offset from the start of its run, in the page of that number.
-	offset     int64
-	size, page int32
-	// Its cells, if it has any, are cellsSize bytes at an offset from the start of their page.
-	cellsOffset, cellsSize int32
+	chunk, cells place
 }
 
-// place is where a chunk or its cells lie: at an offset from the start of their run, in the page of some number.
+// place is where a chunk or some cells lie. They start the last ahead bytes of their page, the rest of which is of the next devices.
 type place struct {
-	extent
-	page int32
+	offset      int64
+	size, ahead int32
 }
+
+func (p place) extent() extent { return extent{p.offset, int64(p.size)} }
 
 func (r *row) window() scan.Window { return scan.Window{From: r.FirstTime, To: r.LastTime} }
 
-func (r *row) chunk() place { return place{extent{r.offset, int64(r.size)}, r.page} }
-
-// cells is given the pages of the row's table.
-func (r *row) cells(pages []int64) place {
-	page := r.page + int32(len(pages)/2)
-	return place{extent{pages[page] + int64(r.cellsOffset), int64(r.cellsSize)}, page}
-}
-
-// table is a run's chunks or days. It is immutable.
+// table is a run's days, or its chunks, or those of one leaf. It is immutable.
 type table struct {
 	devices []keys.Key
 	// rows[starts[d]:starts[d+1]] are device d's, oldest first.
 	starts []int32
 	rows   []row
-	// pages holds the offset of each stretch of chunks that start in one hour, then that of each one's cells if there are any, and then the end.
-	pages []int64
+	// readings counts those of the rows. borrows says that the devices belong to another table.
+	readings int64
+	borrows  bool
 }
 
+func (t *table) of(device int) []row { return t.rows[t.starts[device]:t.starts[device+1]] }
+
 func (t *table) bytes() int64 {
-	const deviceBytes = 48
-	return int64(len(t.rows))*int64(unsafe.Sizeof(row{})) + int64(len(t.devices))*deviceBytes + int64(len(t.pages))*8
+	deviceBytes := int64(48)
+	if t.borrows {
+		deviceBytes = 4
+	}
+	return int64(len(t.rows))*int64(unsafe.Sizeof(row{})) + int64(len(t.devices))*deviceBytes
+}
+
+// layout is what a table leaves unsaid.
+type layout struct {
+	// start is the offset of its first chunk or, if it has days, of their cells.
+	start  int64
+	isDays bool
+	// devices are those of a leaf.
+	devices []keys.Key
 }
 
 // placedRow is a row as it is stored: in the order of the chunks, with its device's number.
@@ -75,7 +80,7 @@ func (c *chunkCoder) column(rows []placedRow, of func(i int, r *placedRow) int64
 func (c *chunkCoder) appendTable(dst []byte, devices []keys.Key, rows []placedRow) []byte {
 	dst = appendDevices(wire.AppendUint(wire.AppendUint(dst, len(devices)), len(rows)), devices)
 	dst = block.AppendDifferences(dst, c.column(rows, func(_ int, r *placedRow) int64 { return int64(r.device) }))
-	dst = block.AppendTrend(dst, c.column(rows, func(_ int, r *placedRow) int64 { return int64(r.size) }), false)
+	dst = block.AppendTrend(dst, c.column(rows, func(_ int, r *placedRow) int64 { return int64(r.chunk.size) }), false)
 	dst = block.AppendTrend(dst, c.column(rows, func(_ int, r *placedRow) int64 { return r.Count }), false)
 	for _, of := range [...]func(int, *placedRow) int64{
 		func(_ int, r *placedRow) int64 { return r.FirstTime },
@@ -106,8 +111,8 @@ func (c *chunkCoder) appendTable(dst []byte, devices []keys.Key, rows []placedRo
 	dst = block.AppendNumbers(append(dst, sumScale), integers)
 	integers, scale = c.encoder.Integers(values[n : 2*n])
 	dst = block.AppendDifferences(append(dst, scale), integers)
-	if slices.ContainsFunc(rows, func(r placedRow) bool { return r.cellsSize > 0 }) {
-		dst = block.AppendDifferences(dst, c.column(rows, func(_ int, r *placedRow) int64 { return int64(r.cellsSize) }))
+	if slices.ContainsFunc(rows, func(r placedRow) bool { return r.cells.size > 0 }) {
+		dst = block.AppendDifferences(dst, c.column(rows, func(_ int, r *placedRow) int64 { return int64(r.cells.size) }))
 	}
 	return dst
 }
@@ -181,48 +186,53 @@ type tableDecoder struct {
 	frames   []byte
 	integers []int64
 	values   []float64
-	rows     []row
+	places   []place
 }
 
 var tableDecoders = sync.Pool{New: func() any { return new(tableDecoder) }}
 
-// loadTable reads the table that lies at an extent. Unless the calendar is zero, it merges the rows into days of that.
-func loadTable(source Source, ref Ref, at extent, merged calendar) (*table, error) {
-	const mostPooledBytes = 4 << 20
+// decodeTables reads an extent, and lends a decoder for the tables in it.
+func decodeTables(source Source, ref Ref, at extent, decode func(d *tableDecoder, encoded []byte) error) error {
+	const mostPooledNumbers = 1 << 19
 	d := tableDecoders.Get().(*tableDecoder)
 	encoded, frames, err := read(source, ref, at, d.frames)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	t, err := d.decode(encoded)
-	if err != nil {
-		return nil, errMalformed(ref)
+	if decode(d, encoded) != nil {
+		return errMalformed(ref)
 	}
-	if d.frames = frames; t.bytes() <= mostPooledBytes {
-		defer tableDecoders.Put(d)
+	if d.frames = frames; cap(d.integers)+cap(d.frames)/8 <= mostPooledNumbers {
+		tableDecoders.Put(d)
 	}
-	if merged.length > 0 {
-		return merged.daysOf(t), nil
-	}
-	t.rows = slices.Clone(t.rows)
-	return t, nil
+	return nil
+}
+
+func loadTable(source Source, ref Ref, at extent, l layout) (t *table, _ error) {
+	err := decodeTables(source, ref, at, func(d *tableDecoder, encoded []byte) (err error) {
+		t, err = d.decode(encoded, l)
+		return err
+	})
+	return t, err
 }
 
 // decode takes all the columns first, so that the rows, which are many times as large, are written once and in order.
-// They stay in the decoder's memory.
-func (d *tableDecoder) decode(encoded []byte) (*table, error) {
+func (d *tableDecoder) decode(encoded []byte, l layout) (*table, error) {
 	in := wire.NewReader(encoded)
 	// A batch of 128 numbers takes at least a byte.
 	deviceCount, rowCount := in.Uint(), in.Uint()
 	if deviceCount > scan.MaxBatchDevices || rowCount == 0 || rowCount > 128*uint64(len(encoded)) {
 		return nil, wire.ErrMalformed
 	}
-	n := int(rowCount)
-	t := &table{devices: readDevices(&in, int(deviceCount)), starts: make([]int32, deviceCount+2)}
-	d.integers, d.values = resize(d.integers, 11*n), resize(d.values, 6*n)
+	n, t := int(rowCount), &table{devices: l.devices, borrows: l.devices != nil}
+	if !t.borrows {
+		t.devices = readDevices(&in, int(deviceCount))
+	}
+	t.starts = make([]int32, len(t.devices)+2)
+	d.integers, d.values = resize(d.integers, 10*n), resize(d.values, 6*n)
 	integers := func(column int) []int64 { return d.integers[column*n:][:n] }
 	values := func(column int) []float64 { return d.values[column*n:][:n] }
-	spare, order, sizes, counts, times, lengths, offsets, ends := integers(0), integers(1), integers(2), integers(3), integers(4), integers(5), integers(6), d.integers[7*n:]
+	spare, order, sizes, counts, times, lengths, ends := integers(0), integers(1), integers(2), integers(3), integers(4), integers(5), d.integers[6*n:]
 
 	if block.ReadDifferences(&in, spare); !t.sortByDevice(order, spare) {
 		return nil, wire.ErrMalformed
@@ -252,43 +262,48 @@ func (d *tableDecoder) decode(encoded []byte) (*table, error) {
 	block.ReadDifferences(&in, spare)
 	block.Values(spreads, spare, scale)
 
-	cellsSizes, pages := ends[:n], spare
+	cellsSizes := spare
 	if clear(cellsSizes); in.Len() > 0 {
 		block.ReadDifferences(&in, cellsSizes)
 	}
-	cellsOffsets := ends[n : 2*n]
-	if !t.layOut(times, sizes, cellsSizes, offsets, cellsOffsets, pages) {
+	d.places = resize(d.places, 2*n)
+	chunks, cells := d.places[:n], d.places[n:]
+	if !l.locate(chunks, cells, times, sizes, cellsSizes) {
 		return nil, wire.ErrMalformed
 	}
-	d.rows = resize(d.rows, n)
-	t.rows = d.rows
-	for place, i := range order {
-		r := &t.rows[place]
+	t.rows = make([]row, n)
+	for position, i := range order {
+		r := &t.rows[position]
 		r.Count, r.Sum, r.Spread, r.Min, r.Max = counts[i], sums[i], spreads[i], least[i], most[i]
 		r.FirstTime, r.LastTime, r.First, r.Last = times[i], times[i]+lengths[i], firsts[i], lasts[i]
-		r.offset, r.size, r.page, r.cellsOffset, r.cellsSize = offsets[i], int32(sizes[i]), int32(pages[i]), int32(cellsOffsets[i]), int32(cellsSizes[i])
+		r.chunk, r.cells, t.readings = chunks[i], cells[i], t.readings+counts[i]
 	}
 	return t, in.End()
 }
 
-// layOut sets t.pages, and each stored row's offsets and page, from their first times and sizes. It reports whether those make sense.
-func (t *table) layOut(times, sizes, cellsSizes, offsets, cellsOffsets, pages []int64) bool {
-	var offset, cells, pageHour int64
-	var cellsPages []int64
+// locate sets the places of the stored rows, from their first times and sizes, and reports whether those make sense.
+// A page is the chunks that start in one hour, or their cells, or the cells of all the days.
+func (l layout) locate(chunks, cells []place, times, sizes, cellsSizes []int64) bool {
+	if l.isDays {
+		clear(sizes)
+	}
+	var total, cellsTotal int64
 	for i, size := range sizes {
-		if own := floorDiv(times[i], hour); i == 0 || own != pageHour {
-			t.pages, cellsPages, pageHour = append(t.pages, offset), append(cellsPages, cells), own
-		}
-		offsets[i], cellsOffsets[i], pages[i] = offset, cells-cellsPages[len(cellsPages)-1], int64(len(t.pages)-1)
-		if uint64(size|cellsSizes[i]|cellsOffsets[i]) > math.MaxInt32 {
+		if uint64(size|cellsSizes[i]) > math.MaxInt32 {
 			return false
 		}
-		offset, cells = offset+size, cells+cellsSizes[i]
+		total, cellsTotal = total+size, cellsTotal+cellsSizes[i]
 	}
-	for i := 0; cells > 0 && i < len(cellsPages); i++ {
-		t.pages = append(t.pages, offset+cellsPages[i])
+	offset, cellsOffset := l.start+total, l.start+total+cellsTotal
+	end, cellsEnd, pageStart := offset, cellsOffset, int64(math.MaxInt64)
+	for i := len(sizes) - 1; i >= 0; i-- {
+		if times[i] < pageStart && !l.isDays {
+			end, cellsEnd, pageStart = offset, cellsOffset, floorDiv(times[i], hour)*hour
+		}
+		offset, cellsOffset = offset-sizes[i], cellsOffset-cellsSizes[i]
+		chunks[i] = place{offset, int32(sizes[i]), int32(min(end-offset, math.MaxInt32))}
+		cells[i] = place{cellsOffset, int32(cellsSizes[i]), int32(min(cellsEnd-cellsOffset, math.MaxInt32))}
 	}
-	t.pages = append(t.pages, offset+cells)
 	return true
 }
 

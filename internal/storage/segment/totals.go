@@ -18,7 +18,7 @@ const (
 	pageCells, mostCells = 720, 1 << 17
 	// A run has a level if that takes at most a part in levelShare of what its chunks do. That is not tried for cells of under leastCellReadings.
 	levelShare, leastCellReadings = 16, 32
-	// The chunks' own cells serve as well for a run of under leastTotalsDevices.
+	// The devices' own cells serve as well for a run of under leastTotalsDevices.
 	leastTotalsDevices = 8
 )
 
@@ -59,10 +59,10 @@ func (b *totalsBuilder) start(devices []keys.Key) {
 	*b = totalsBuilder{roster: roster{devices: devices, times: slices.Repeat([]scan.Window{noTimes}, len(devices))}, window: noTimes, cells: b.cells, positions: b.positions}
 }
 
-func (b *totalsBuilder) foresee(device int, chunk *row) {
-	widen(&b.times[device], chunk.FirstTime, chunk.LastTime)
-	widen(&b.window, chunk.FirstTime, chunk.LastTime)
-	b.readings, b.chunkBytes = b.readings+chunk.Count, b.chunkBytes+int64(chunk.size)
+func (b *totalsBuilder) foresee(device int, r *row) {
+	widen(&b.times[device], r.FirstTime, r.LastTime)
+	widen(&b.window, r.FirstTime, r.LastTime)
+	b.readings, b.chunkBytes = b.readings+r.Count, b.chunkBytes+int64(r.chunk.size)
 }
 
 // width returns that of the finest level that is worth trying, or 0.
@@ -198,7 +198,7 @@ func readRoster(encoded []byte) (*roster, error) {
 
 // roster returns that of a run which has totals. Those of a line lie together, and are read at once.
 func (f Files) roster(ref Ref, at extent) (*roster, error) {
-	return cached(f.Cache, cacheKey{id: ref.ID, offset: at.offset, size: rosterSize}, func() (*roster, error) {
+	return cached(f, cacheKey{id: ref.ID, offset: at.offset, size: rosterSize}, func() (*roster, error) {
 		encoded, _, err := read(Buffered{f, f.Cache, tablePieceBytes}, ref, at, nil)
 		if err != nil {
 			return nil, err

@@ -17,6 +17,7 @@ type verifier struct {
 	digest Digest
 	coder  chunkCoder
 	chunks []placedRow
+	own    cellsBuilder
 	cells  []byte
 	// totals is being made for the roster at totalsOf.
 	totals   totalsBuilder
@@ -43,58 +44,73 @@ func Verify(source Source, info Info, pace func() error) error {
 }
 
 func (v *verifier) checkSensor(sensor string, device keys.Key) (right bool, _ error) {
-	p, q := &v.reader.parts[0], Query{Device: device, Window: everyTime, Summaries: true, calendar: utcDays}
-	rows, _, err := p.rows(v.reader.files, sensor, &q, false)
-	if err != nil || len(rows) == 0 {
+	p, q := &v.reader.parts[0], Query{Device: device, Window: everyTime}
+	if err := p.loadAll(v.reader.files, sensor, device); err != nil || !p.has(&q) {
 		return false, err
 	}
 	hasTotals := p.run.roster.size > 0
-	if t := p.chunks; hasTotals && v.totalsOf != p.run.roster {
+	if hasTotals && v.totalsOf != p.run.roster {
 		v.totalsOf = p.run.roster
-		v.totals.start(t.devices)
-		for device := range t.devices {
-			for i := t.starts[device]; i < t.starts[device+1]; i++ {
-				v.totals.foresee(device, &t.rows[i])
+		v.totals.start(p.chunks[0].devices)
+		for _, t := range p.chunks {
+			for device := range t.devices {
+				for i := t.starts[device]; i < t.starts[device+1]; i++ {
+					v.totals.foresee(device, &t.rows[i])
+				}
 			}
 		}
 	}
-	// The chunks of one segment never overlap, so each is a piece.
-	v.reader.Seek(Query{Device: device, Window: everyTime})
 	v.chunks = v.chunks[:0]
-	for i := range rows {
-		piece, err := v.reader.Next()
-		if piece.Done() {
-			return false, err
-		}
-		v.digest.Add(sensor, device, piece.Times, piece.Values)
-		if right, err := v.checkChunk(p, &rows[i], piece, hasTotals); !right {
-			return false, err
+	for _, t := range p.chunks {
+		for _, r := range p.rowsOf(t, device) {
+			v.chunks = append(v.chunks, placedRow{row: r})
 		}
 	}
-	days, level, err := p.rows(v.reader.files, sensor, &q, true)
-	if err != nil || level == dayLevel && !slices.EqualFunc(days, mergeDays(v.chunks), func(stored row, made placedRow) bool { return bitsOf(stored.Summary) == bitsOf(made.Summary) }) {
-		return false, err
+	days := p.rowsOf(p.days.find(utcDays), device)
+	if len(v.chunks) == 0 || p.run.days.size > 0 && !slices.EqualFunc(days, mergeDays(v.chunks), func(stored row, made placedRow) bool { return bitsOf(stored.Summary) == bitsOf(made.Summary) }) {
+		return false, nil
+	}
+	withCells := days
+	if len(p.run.leaves) == 0 {
+		withCells = p.rowsOf(p.chunks[0], device)
+	}
+	v.reader.Seek(q)
+	for i := range withCells {
+		if right, err := v.checkRow(p, sensor, &withCells[i], hasTotals); !right {
+			return false, err
+		}
 	}
 	if hasTotals && device == p.run.last {
 		return v.checkTotals(p)
 	}
-	return true, nil
+	return len(v.chunks) == 0, nil
 }
 
-func (v *verifier) checkChunk(p *openPart, stored *row, piece Piece, hasTotals bool) (right bool, _ error) {
-	integers, scale := v.coder.encoder.Integers(piece.Values)
-	made := summarize(piece.Times, piece.Values, integers, scale)
-	if v.chunks = append(v.chunks, placedRow{row: row{Summary: made}}); bitsOf(made) != bitsOf(stored.Summary) || !slices.IsSorted(piece.Times) {
-		return false, nil
+// checkRow checks a row's cells, and those of the next chunks that it stands for. The chunks of one segment never overlap, so each is a piece.
+func (v *verifier) checkRow(p *openPart, sensor string, owner *row, hasTotals bool) (right bool, _ error) {
+	hasCells := owner.cells.size > 0 && v.own.start(owner)
+	for ; len(v.chunks) > 0 && v.chunks[0].LastTime <= owner.LastTime; v.chunks = v.chunks[1:] {
+		piece, err := v.reader.Next()
+		if piece.Done() {
+			return false, err
+		}
+		v.digest.Add(sensor, v.reader.query.Device, piece.Times, piece.Values)
+		integers, scale := v.coder.encoder.Integers(piece.Values)
+		if bitsOf(summarize(piece.Times, piece.Values, integers, scale)) != bitsOf(v.chunks[0].Summary) || !slices.IsSorted(piece.Times) {
+			return false, nil
+		}
+		if hasTotals {
+			v.totals.add(piece.Times, piece.Values, scale)
+		}
+		if hasCells {
+			v.own.add(piece.Times, piece.Values, scale)
+		}
 	}
-	if hasTotals {
-		v.totals.add(piece.Times, piece.Values, scale)
+	if !hasCells {
+		return owner.cells.size == 0, nil
 	}
-	if stored.cellsSize == 0 {
-		return true, nil
-	}
-	v.cells = v.coder.appendChunkCells(v.cells[:0], piece.Times, piece.Values, scale)
-	cells, err := v.reader.pages.bytesAt(v.reader.files, p, stored.cells(p.pages))
+	v.cells = v.own.append(v.cells[:0], &v.coder)
+	cells, err := v.reader.pages.bytesAt(v.reader.files, p, owner, true)
 	return err == nil && bytes.Equal(cells, v.cells), err
 }
 

@@ -58,6 +58,7 @@ type Writer struct {
 	format Format
 	coder  chunkCoder
 	totals totalsBuilder
+	own    cellsBuilder
 	info   Info
 	runs   []writtenRun
 
@@ -129,14 +130,9 @@ func (w *Writer) cutChunks(least int) {
 	times, values := w.times, w.values
 	for len(times) >= least {
 		n, r := firstChunk(times), placedRow{device: int32(len(w.devices) - 1)}
-		r.offset = int64(len(w.chunks))
+		r.chunk.offset = int64(len(w.chunks))
 		w.chunks, r.Summary, r.scale = w.coder.append(w.chunks, times[:n], values[:n], w.format >= Summarized)
-		r.size = int32(int64(len(w.chunks)) - r.offset)
-		if w.format >= Summarized && len(w.cells) < maxRunBytes {
-			r.cellsOffset = int32(len(w.cells))
-			w.cells = w.coder.appendChunkCells(w.cells, times[:n], values[:n], r.scale)
-			r.cellsSize = int32(len(w.cells)) - r.cellsOffset
-		}
+		r.chunk.size = int32(int64(len(w.chunks)) - r.chunk.offset)
 		w.rows, times, values = append(w.rows, r), times[n:], values[n:]
 	}
 	w.times, w.values = append(w.times[:0], times...), append(w.values[:0], values...)
@@ -157,38 +153,79 @@ func mergeDays(chunks []placedRow) (days []placedRow) {
 
 func (w *Writer) endRun() {
 	r := writtenRun{run: run{sensor: w.sensor, first: w.devices[0], last: w.devices[len(w.devices)-1], start: w.frames.offset, window: noTimes}}
-	if days := mergeDays(w.rows); 2*len(days) <= len(w.rows) {
-		r.dayTable = w.coder.appendTable(nil, w.devices, days)
-	}
-	if w.format >= Summarized {
-		r.totals = w.makeTotals()
+	days := mergeDays(w.rows)
+	hasDays := 2*len(days) <= len(w.rows)
+	if w.format >= Summarized && hasDays {
+		r.totals = w.summarize(days)
+	} else if w.format >= Summarized {
+		r.totals = w.summarize(w.rows)
 	}
 	slices.SortStableFunc(w.rows, func(a, b placedRow) int { return cmp.Compare(floorDiv(a.FirstTime, hour), floorDiv(b.FirstTime, hour)) })
-	for _, chunk := range w.rows {
-		w.frames.write(w.chunks[chunk.offset:][:chunk.size])
-		widen(&r.window, chunk.FirstTime, chunk.LastTime)
+	for _, own := range w.rows {
+		w.frames.write(w.chunks[own.chunk.offset:][:own.chunk.size])
+		widen(&r.window, own.FirstTime, own.LastTime)
 	}
-	for _, chunk := range w.rows {
-		w.frames.write(w.cells[chunk.cellsOffset:][:chunk.cellsSize])
+	withCells := w.rows
+	if hasDays {
+		withCells, r.dayTable = days, w.coder.appendTable(nil, w.devices, days)
 	}
-	r.chunkTable = w.coder.appendTable(nil, w.devices, w.rows)
+	for _, own := range withCells {
+		w.frames.write(w.cells[own.cells.offset:][:own.cells.size])
+	}
+	if w.format >= Summarized && hasDays {
+		w.cutLeaves(&r)
+	} else {
+		r.chunkTable = w.coder.appendTable(nil, w.devices, w.rows)
+	}
 	widen(&w.info.Window, r.window.From, r.window.To)
 	w.info.Span = keys.Span{Start: min(w.info.Span.Start, r.first), End: max(w.info.Span.End, r.last.Next())}
 	w.runs, w.devices, w.rows, w.chunks, w.cells = append(w.runs, r), w.devices[:0], w.rows[:0], w.chunks[:0], w.cells[:0]
 }
 
-// makeTotals decodes the run again, since only now is it known how dense its readings are. The rows must be by device.
-func (w *Writer) makeTotals() writtenTotals {
+// cutLeaves leaves out their offsets. The rows must be by hour.
+func (w *Writer) cutLeaves(r *writtenRun) {
+	const leastRows = 64
+	window := noTimes
+	for rows := w.rows; len(rows) > 0; {
+		n, start := min(leastRows, len(rows)), len(r.chunkTable)
+		for n < len(rows) && floorDiv(rows[n].FirstTime, hour) == floorDiv(rows[n-1].FirstTime, hour) {
+			n++
+		}
+		var l leaf
+		window.From = noTimes.From
+		for _, own := range rows[:n] {
+			widen(&window, own.FirstTime, own.LastTime)
+			l.chunks.size += int64(own.chunk.size)
+		}
+		r.chunkTable, rows = w.coder.appendTable(r.chunkTable, nil, rows[:n]), rows[n:]
+		l.table.size, l.window = int64(len(r.chunkTable)-start), window
+		r.leaves = append(r.leaves, l)
+	}
+}
+
+// summarize makes the run's totals, and the cells of its days or of its chunks. It decodes the run again, since only now is it known
+// how dense its readings are. All rows must be by device.
+func (w *Writer) summarize(withCells []placedRow) writtenTotals {
 	w.totals.start(w.devices)
 	for i := range w.rows {
 		w.totals.foresee(int(w.rows[i].device), &w.rows[i].row)
 	}
 	var chunk readings
-	for i := 0; i < len(w.rows) && w.totals.width() > 0; i++ {
-		r := &w.rows[i]
-		chunk.times, chunk.values = chunk.times[:0], chunk.values[:0]
-		w.frames.err = cmp.Or(w.frames.err, w.coder.read(&chunk, w.chunks[r.offset:][:r.size], &r.Summary, everyTime))
-		w.totals.add(chunk.times, chunk.values, r.scale)
+	rest := w.rows
+	for i := range withCells {
+		owner := &withCells[i]
+		isNeeded := w.own.start(&owner.row) || w.totals.width() > 0
+		for ; len(rest) > 0 && rest[0].device == owner.device && rest[0].LastTime <= owner.LastTime; rest = rest[1:] {
+			if r := &rest[0]; isNeeded {
+				chunk.times, chunk.values = chunk.times[:0], chunk.values[:0]
+				w.frames.err = cmp.Or(w.frames.err, w.coder.read(&chunk, w.chunks[r.chunk.offset:][:r.chunk.size], &r.Summary, everyTime))
+				w.totals.add(chunk.times, chunk.values, r.scale)
+				w.own.add(chunk.times, chunk.values, r.scale)
+			}
+		}
+		owner.cells.offset = int64(len(w.cells))
+		w.cells = w.own.append(w.cells, &w.coder)
+		owner.cells.size = int32(int64(len(w.cells)) - owner.cells.offset)
 	}
 	return w.totals.finish(&w.coder)
 }

@@ -52,8 +52,8 @@ type Column struct {
 	sealed Progress
 	// cached belongs to a BlockCache. It is nil unless that keeps some of the column's blocks.
 	cached atomic.Pointer[runSet]
-	// sealedMisses is for Reader.hasPaidFor.
-	sealedMisses recentCount
+	// sealedMisses is for Reader.hasPaidFor, and sealedReads for Reader.isColdHistory.
+	sealedMisses, sealedReads recentCount
 	// index belongs to the readers. It is nil until they have built a page of it.
 	index atomic.Pointer[index]
 	// phase staggers block ends and folds between columns.

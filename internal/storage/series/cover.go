@@ -58,12 +58,12 @@ type coverer struct {
 var hashSeed = maphash.MakeSeed()
 
 // openIndex prepares to cover a window. A page holds every slot, so only a read of a good share of
-// them uses the index.
-func (r *Reader) openIndex(wanted int) {
+// them uses the index. A cold one does not.
+func (r *Reader) openIndex(wanted int, isCold bool) {
 	const leastShare = 8
 	c, t := &r.coverer, r.tile
 	*c = coverer{shift: t.shift, seed: maphash.Comparable(hashSeed, r.column), pieces: c.pieces[:0]}
-	if !r.wide || leastShare*wanted < len(t.archived) || len(t.blocks) == 0 {
+	if isCold || !r.wide || leastShare*wanted < len(t.archived) || len(t.blocks) == 0 {
 		return
 	}
 	c.open = true

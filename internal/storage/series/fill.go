@@ -33,18 +33,18 @@ func (r *Reader) runFrom(slot Slot, from int64) (_ scan.Window, possible bool) {
 	return window, found && r.fitsCache(slot, window)
 }
 
-// hasPaidFor counts a read of a slot's segments. It reports whether those of its column have lately cost as much as making every slot's run would.
+// hasPaidFor counts some reads of slots' segments. It reports whether those of its column have lately cost as much as making every slot's run would.
 // A read takes summaries and a few readings, whatever its window, and a run has all the readings.
-func (r *Reader) hasPaidFor(slot Slot, run scan.Window) bool {
+func (r *Reader) hasPaidFor(slot Slot, run scan.Window, reads int) bool {
 	const bytesPerRead = 256
 	price := min(len(r.tile.archived)*(1+r.runSize(slot, run)/bytesPerRead), mostRecentCount)
-	return r.column.sealedMisses.add(&r.caches.Indexes, 2*price) >= price
+	return r.column.sealedMisses.add(&r.caches.Indexes, reads, 2*price) >= price
 }
 
 // worthCaching counts a miss of the cache, and reports whether it should be filled.
 func (r *Reader) worthCaching(slot Slot, window scan.Window, kept *run) bool {
 	whole, possible := r.runFrom(slot, window.From)
-	if isOutgrown := kept != nil && kept.window.From <= whole.From; r.sealed.of(slot) != never && !isOutgrown && (!possible || !r.hasPaidFor(slot, whole)) {
+	if isOutgrown := kept != nil && kept.window.From <= whole.From; r.sealed.of(slot) != never && !isOutgrown && (!possible || !r.hasPaidFor(slot, whole, 1)) {
 		return false
 	}
 	r.misses++

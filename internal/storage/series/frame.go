@@ -137,7 +137,7 @@ func (r *Reader) addColumn(f *frame, window scan.Window, present []int64) error 
 
 // addCovered adds the readings in a window from any pages but a front page.
 func (r *Reader) addCovered(f *frame, window scan.Window) error {
-	r.openIndex(len(f.members))
+	r.openIndex(len(f.members), r.isColdHistory(f, window))
 	defer r.coverer.close()
 	if f.buckets.Width == 0 {
 		defer r.missFront(window, f.need)
@@ -261,6 +261,11 @@ func (r *Reader) addBlocksOf(f *frame, window scan.Window) error {
 	}
 	base := f.firstCell(window.From)
 	oneBucket, parts := base == f.firstCell(window.To), wholeBlocks
+	if oneBucket && r.suitsSums(f, window) {
+		if done, err := r.addSums(f, base, window); done || err != nil {
+			return err
+		}
+	}
 	switch {
 	case !oneBucket:
 	case f.need&^needEnds == 0:
@@ -297,7 +302,7 @@ func (r *Reader) addBucketsOf(f *frame, slot Slot, class int, window scan.Window
 	if !suitsRollups(f.buckets.Start, f.buckets.Width) {
 		inOneBucket = nil
 	}
-	addRollup := func(rollup *scan.Summary) { f.addPart(class, rollup) }
+	addRollup := func(rollup *scan.Summary) { f.AddPart(class, rollup) }
 	// Summing a bucket from the packed bits costs about as much as decoding manyReadings.
 	manyReadings := uint64(14)
 	if f.need&^needTotals == 0 {
@@ -305,8 +310,8 @@ func (r *Reader) addBucketsOf(f *frame, slot Slot, class int, window scan.Window
 	}
 	sealed, err := r.uncachedSealed(slot, window)
 	if sealed {
-		window, err = r.readSealed(slot, window, f.buckets, f.need, func(part *scan.Summary) { f.addPart(class, part) },
-			func(times []int64, values []float64) { f.addRun(class, times, values) })
+		window, err = r.readSealed(slot, window, f.buckets, f.need, func(part *scan.Summary) { f.AddPart(class, part) },
+			func(times []int64, values []float64) { f.AddRun(class, times, values) })
 	}
 	if err != nil {
 		return err
@@ -327,8 +332,8 @@ func (r *Reader) addBucketsOf(f *frame, slot Slot, class int, window scan.Window
 	})
 }
 
-// addPart adds a summary of readings that lie in one bucket.
-func (f *frame) addPart(class int, part *scan.Summary) {
+// AddPart adds a summary of readings that lie in one bucket.
+func (f *frame) AddPart(class int, part *scan.Summary) {
 	f.cells.AddSummary(f.firstCell(part.FirstTime)+class, part)
 }
 

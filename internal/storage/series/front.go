@@ -179,7 +179,7 @@ func (r *Reader) buildFront(p *page, need scan.Need) (built bool) {
 	f.setClasses(r.firstSlots(count), nil, count)
 	f.start(&p.cells, count, scan.Buckets{}, need)
 	c.close()
-	r.openIndex(count)
+	r.openIndex(count, false)
 	r.addEntries(&f, 0, len(r.log.slots), scan.Window{From: later.From, To: p.latest})
 	return r.addTile(&f, later) == nil
 }

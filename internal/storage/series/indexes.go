@@ -81,11 +81,11 @@ type recentCount struct{ periodAndCount atomic.Uint64 }
 
 const mostRecentCount = 1 << 28
 
-// add counts an event unless there are so many already, and returns how many there were.
-func (c *recentCount) add(all *Indexes, most int) int {
+// add counts some events unless there are so many already, and returns how many there were.
+func (c *recentCount) add(all *Indexes, events, most int) int {
 	period, old := uint64(all.Tick()/demandTicks), c.periodAndCount.Load()
 	count := int(uint32(old) >> (period - old>>32))
-	if next := period<<32 | uint64(max(count, min(count+1, most))); next != old {
+	if next := period<<32 | uint64(max(count, min(count+events, most))); next != old {
 		c.periodAndCount.Store(next)
 	}
 	return count

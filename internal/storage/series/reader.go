@@ -27,6 +27,9 @@ type History interface {
 	// Pieces visits a sealed slot's readings in the window, oldest first, with summaries in place of some that lie in one bucket.
 	// Unless the ends are needed, a summary's times may only bound its readings'. For any other slot it does nothing.
 	Pieces(slot Slot, window scan.Window, buckets scan.Buckets, need scan.Need, summary func(*scan.Summary), readings func([]int64, []float64)) (sealed bool, _ error)
+	// Sums sets out[i] to the summary of the readings of wanted[i] from the window's start up to through[i], unless some are not sealed. isDear
+	// says that it took about as long as Pieces would have, and that the next such read will not.
+	Sums(wanted []Slot, window scan.Window, through []int64, need scan.Need, out []scan.Summary) (sealed, isDear bool, _ error)
 	// Pass visits a sealed slot's readings in the window, and reports whether the visitor wants more. For any other slot it does nothing.
 	Pass(slot Slot, window scan.Window, pass scan.Pass) (sealed, more bool, _ error)
 	// HasAllSealed reports whether segments are sure to have the sealed readings that memory still repeats.
@@ -66,6 +69,7 @@ type Reader struct {
 	apart      frame
 	slotCells  tally.Table
 	lastPoints [slots]point
+	sums       sealedSums
 	coverer    coverer
 	builder    pageBuilder
 	// misses counts the reads that the cache could have spared, and copied is what one of them read.

@@ -165,8 +165,8 @@ func (r *Reader) readSealed(slot Slot, window scan.Window, buckets scan.Buckets,
 	return window, err
 }
 
-// addRun adds one slot's readings to a class, a bucket at a time.
-func (f *frame) addRun(class int, times []int64, values []float64) {
+// AddRun adds one slot's readings to a class, a bucket at a time.
+func (f *frame) AddRun(class int, times []int64, values []float64) {
 	for len(times) > 0 {
 		start, count := f.startOf(times[0]), len(times)
 		if width := uint64(f.buckets.Width); width > 0 && uint64(times[count-1]-start) >= width {

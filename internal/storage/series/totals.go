@@ -7,7 +7,7 @@ import (
 	"shoal/internal/contract/scan"
 )
 
-// Segments have totals: summaries of many devices together, by the minute. A read of a line in one class takes the middle of
+// Segments have totals: summaries of many devices together, by the minute. A chart of a line, or its figure in one class, takes the middle of
 // its window from those, and so visits its devices only at the edges.
 
 const (
@@ -24,10 +24,16 @@ type LineHistory interface {
 	// HasTotals reports whether all the line is sealed, and totals would likely serve most of a window.
 	HasTotals(window scan.Window, buckets scan.Buckets, need scan.Need) (bool, error)
 	// Enlist asks for the readings that a slot of the open column has in a window, which may be empty.
-	Enlist(slot Slot, window scan.Window)
+	Enlist(slot Slot, class uint8, window scan.Window)
 	// ReadEnlisted visits those in no order, with summaries in place of some that lie in one bucket. The window covers theirs.
 	// isHot says that about the same will soon be read again.
-	ReadEnlisted(window scan.Window, buckets scan.Buckets, need scan.Need, isHot bool, summary func(*scan.Summary), readings func([]int64, []float64)) error
+	ReadEnlisted(window scan.Window, buckets scan.Buckets, need scan.Need, isHot bool, sink ClassSink) error
+}
+
+// ClassSink takes summaries of readings that lie in one bucket, and some readings of one slot in order.
+type ClassSink interface {
+	AddPart(class int, part *scan.Summary)
+	AddRun(class int, times []int64, values []float64)
 }
 
 // mayHaveMiddle looks only at the first column, since most windows are of the last minutes.
@@ -39,8 +45,19 @@ func (l *LineColumn) mayHaveMiddle(window scan.Window) bool {
 	return slices.ContainsFunc(first.Snapshot().archived, func(last int64) bool { return last > window.From })
 }
 
-// middleOf returns the whole minutes of a window up to where memory has all the readings, if totals may serve them.
-func (l *LineColumn) middleOf(window scan.Window, classes *LineClasses, isHot bool) (middle scan.Window, found bool) {
+// middleUnit returns the widest cell that the middle of a read should be made of. An edge then lies in one bucket, or is under a minute.
+// Totals for classes are made for each width that is needed, so they take only the widest.
+func middleUnit(buckets scan.Buckets, classes int) int64 {
+	for _, unit := range [...]int64{hour, 15 * minute, 5 * minute} {
+		if buckets.Width%unit == 0 && buckets.Start%unit == 0 && (classes > 1 || unit == 5*minute) {
+			return unit
+		}
+	}
+	return minute
+}
+
+// middleOf returns the whole units of a window up to where memory has all the readings, if totals may serve them.
+func (l *LineColumn) middleOf(window scan.Window, unit int64, classes *LineClasses, isHot bool) (middle scan.Window, found bool) {
 	least, recent := leastMiddle, int64(0)
 	if isHot {
 		least, recent = leastHotMiddle, hotRecent
@@ -61,23 +78,23 @@ func (l *LineColumn) middleOf(window scan.Window, classes *LineClasses, isHot bo
 			whole++
 		}
 	}
-	// Totals serve only where all of some neighbours are wanted.
-	if newest < max(window.From, -farthest) || newest > farthest || 2*whole < groups {
+	// Totals for some of a few neighbours are made from their own cells, unless they are finer than those.
+	if newest < max(window.From, -farthest) || newest > farthest || unit == minute && !isHot && (2*whole < groups || classes.count > 1) {
 		return middle, false
 	}
-	first, end := max(window.From, -farthest)+minute-1, max(min(window.To, newest-recent+minute-1), -farthest)+1
-	middle = scan.Window{From: first - floorMod(first, minute), To: end - floorMod(end, minute) - 1}
+	first, end := max(window.From, -farthest)+unit-1, max(min(window.To, newest-recent+unit-1), -farthest)+1
+	middle = scan.Window{From: first - floorMod(first, unit), To: end - floorMod(end, unit) - 1}
 	return middle, middle.To-middle.From >= least-1
 }
 
 // addByTotals adds a read's readings, unless totals would not serve it.
 func (r *Reader) addByTotals(f *frame, read *LineRead, classes *LineClasses) (done bool, _ error) {
 	l := read.Column
-	if classes.count != 1 || read.Present != nil || f.need&needEnds != 0 || !l.mayHaveMiddle(read.Window) {
+	if classes.count != 1 && f.buckets.Width == 0 || read.Present != nil || f.need&needEnds != 0 || !l.mayHaveMiddle(read.Window) {
 		return false, nil
 	}
-	isHot := l.longReads.add(&read.Caches.Indexes, 2*hotReads) >= hotReads
-	middle, found := l.middleOf(read.Window, classes, isHot)
+	isHot := l.longReads.add(&read.Caches.Indexes, 1, 2*hotReads) >= hotReads
+	middle, found := l.middleOf(read.Window, middleUnit(f.buckets, classes.count), classes, isHot)
 	if !found {
 		return false, nil
 	}
@@ -99,8 +116,7 @@ func (r *Reader) addByTotals(f *frame, read *LineRead, classes *LineClasses) (do
 	if err != nil {
 		return true, err
 	}
-	return true, read.ReadEnlisted(middle, f.buckets, f.need, isHot, func(part *scan.Summary) { f.addPart(0, part) },
-		func(times []int64, values []float64) { f.addRun(0, times, values) })
+	return true, read.ReadEnlisted(middle, f.buckets, f.need, isHot, f)
 }
 
 // enlist adds what memory has of a column in a window, and leaves the rest to the line's history.
@@ -108,15 +124,15 @@ func (r *Reader) enlist(f *frame, history LineHistory, window scan.Window) error
 	for _, m := range f.members {
 		older := r.visible(m.From, window)
 		older.To = min(older.To, r.inSegmentsThrough(m.From))
-		history.Enlist(m.From, older)
+		history.Enlist(m.From, m.To, older)
 		rest := scan.Window{From: max(window.From, older.To+1), To: window.To}
 		var err error
 		switch {
 		case rest.From > rest.To:
 		case f.buckets.Width == 0:
-			err = r.addWholeOf(f, m.From, 0, rest)
+			err = r.addWholeOf(f, m.From, int(m.To), rest)
 		default:
-			err = r.addBucketsOf(f, m.From, 0, rest)
+			err = r.addBucketsOf(f, m.From, int(m.To), rest)
 		}
 		if err != nil {
 			return err
