@@ -56,8 +56,12 @@ func (x *execution) evaluate(query plan.Node) (types.Value, error) {
 	return row[0], nil
 }
 
-func (x *execution) queryRow(query plan.Node) (row []types.Value, err error) {
-	err = x.query(newProgram(query), func(rows [][]types.Value) error {
+func (x *execution) queryRow(query plan.Node) ([]types.Value, error) {
+	return x.rowOf(newProgram(query))
+}
+
+func (x *execution) rowOf(p *program) (row []types.Value, err error) {
+	err = x.query(p, func(rows [][]types.Value) error {
 		for _, found := range rows {
 			row = slices.Clone(found)
 		}

@@ -69,7 +69,11 @@ func (p *planner) planCopyOut(node *pg.CopyStmt) error {
 		if err != nil {
 			return "", err
 		}
-		if err := x.divert(query, func(row []types.Value) error { return cmp.Or(encoder.Write(row), x.ctx.Err()) }); err != nil {
+		run := query
+		if layout.Format != copyformat.Parquet {
+			run = following(query, output.Flush)
+		}
+		if err := x.divert(run, func(row []types.Value) error { return cmp.Or(encoder.Write(row), x.ctx.Err()) }); err != nil {
 			return "", err
 		}
 		if err := encoder.Finish(); err != nil {

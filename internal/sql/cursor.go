@@ -140,13 +140,19 @@ func (x *execution) declare(name string, columns []Column, held bool, query *pro
 	case len(t.cursors) == maxCursors:
 		return sqlstate.Errorf(sqlstate.PastLimit, "a session can have at most %d open cursors", maxCursors)
 	}
+	changes := x.session.Reserve(memory.Results)
+	defer changes.Release()
+	query, err := x.withChanges(query, &changes)
+	if err != nil {
+		return err
+	}
 	compiled, err := x.compile(query)
 	if err != nil {
 		return err
 	}
 	c, own := &cursor{name: name, columns: columns, savepoints: len(t.savepoints), held: held, used: x.used, batch: x.session.Reserve(memory.Results)}, *x
 	c.kept = x.session.Reserve(memory.Statements)
-	if err := c.kept.Resize(int64(x.session.textBytes + shapeBytes*len(x.source.Shape) + types.RowFootprint(x.args))); err != nil {
+	if err := c.kept.Resize(changes.Bytes() + int64(x.session.textBytes+shapeBytes*len(x.source.Shape)+types.RowFootprint(x.args))); err != nil {
 		return err
 	}
 	own.ctx, c.cancel = context.WithCancel(context.WithoutCancel(x.ctx))

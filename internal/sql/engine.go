@@ -27,6 +27,7 @@ import (
 	"shoal/internal/sql/commit"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/exec"
+	"shoal/internal/sql/feed"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/sequence"
 	"shoal/internal/sql/settings"
@@ -90,6 +91,7 @@ type Engine struct {
 	holds     sync.Map
 	committer commit.Committer
 	sessions  *activity.Registry
+	tails     *feed.Tails
 }
 
 // NewEngine returns an engine with an empty plan cache.
@@ -101,7 +103,7 @@ func NewEngine(config Config) *Engine {
 	sessions := activity.NewRegistry(activity.Config{Node: config.Node, Catalog: config.Schema.Catalog, Memory: config.Memory, Peers: config.Peers, Monitor: config.Monitor})
 	return &Engine{
 		sessions: sessions, config: config, plans: keptPlans{users: map[string]*userPlans{}},
-		committer: commit.Committer{Reader: config.Reader, Writer: config.Writer, Schema: config.Schema},
+		committer: commit.Committer{Reader: config.Reader, Writer: config.Writer, Schema: config.Schema}, tails: &feed.Tails{Reader: config.Reader},
 	}
 }
 

@@ -79,6 +79,9 @@ type execution struct {
 	// change is the plan of an INSERT, UPDATE or DELETE, and kept the results of its bind.Change.Kept so far.
 	change *change
 	kept   map[int]*keptResult
+	// feed is set once the statement has called shoal.changes, and mayFollow if that may go on for ever.
+	feed      *feedCall
+	mayFollow bool
 	// overlays is set for a long INSERT.
 	overlays *overlays
 	// saved is set once the statement has committed by itself.

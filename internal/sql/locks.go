@@ -21,7 +21,7 @@ func (x *execution) runUnlocked(p *Prepared, args []types.Value) (tag string, er
 	columns, heldBytes := x.columns(p.statement), x.session.transaction.heldBytes
 	err = commit.AwaitLocks(x.ctx, func(again bool) error {
 		if again {
-			x.snapshot.Catalog, x.session.recent, x.rows = nil, sharedSnapshot{}, 0
+			x.snapshot.Catalog, x.session.recent, x.rows, x.feed = nil, sharedSnapshot{}, 0, nil
 			x.draws.Restart()
 			if err := cmp.Or(x.plan(p), x.session.charge(heldBytes-x.session.transaction.heldBytes)); err != nil {
 				return err

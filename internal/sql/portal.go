@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/system/cpu"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -28,7 +29,14 @@ func (s *Session) Open(ctx context.Context, p *Prepared, args []types.Value, sin
 }
 
 // answer sends a query's rows. The error and the calls of a row belong to the fetch that reaches it.
-func (x *execution) answer(p *program) error {
+func (x *execution) answer(p *program) (err error) {
+	if p.feed != nil {
+		held := x.session.Reserve(memory.Results)
+		defer held.Release()
+		if p, err = x.withChanges(p, &held); err != nil {
+			return err
+		}
+	}
 	compiled, err := x.compile(p)
 	if err != nil {
 		return err

@@ -33,6 +33,8 @@ type program struct {
 	changesSession bool
 	// unhides lists the tables of which it also reads what their retentions hide.
 	unhides []catalog.TableID
+	// feed is set if it calls shoal.changes.
+	feed *feedPlan
 }
 
 func newProgram(logical plan.Node) *program {
@@ -162,6 +164,9 @@ func (x *execution) virtualRows(qualified string) ([][]types.Value, error) {
 	if qualified == bind.InputTable {
 		return x.input, nil
 	}
+	if qualified == bind.FeedTable {
+		return x.feed.rows, nil
+	}
 	schema, name, _ := strings.Cut(qualified, ".")
 	if schema == system.Schema {
 		x.session.Pause()
@@ -205,6 +210,9 @@ func (p *planner) planExplain(node *pg.ExplainStmt) error {
 	}
 	change, run := p.change, p.run
 	p.columns = []Column{{Name: "QUERY PLAN", Type: types.Text}}
+	if query.feed != nil {
+		return sqlstate.NotSupported("EXPLAIN of shoal.changes")
+	}
 	p.run = func(x *execution) (tag string, err error) {
 		compiled, err := x.compile(query)
 		if err != nil {

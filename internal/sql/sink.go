@@ -46,9 +46,15 @@ type Sink interface {
 	// CopyIn starts COPY FROM STDIN. The reader returns io.EOF when the client is
 	// done. After a failure the rest of the input is left unread.
 	CopyIn(binary bool, columns int) (io.Reader, error)
-	// CopyOut starts COPY TO STDOUT. Each write is one whole row, or a header or
-	// trailer. Close is called only after success.
-	CopyOut(binary bool, columns int) (io.WriteCloser, error)
+	// CopyOut starts COPY TO STDOUT.
+	CopyOut(binary bool, columns int) (CopyOutput, error)
+}
+
+// CopyOutput takes the output of a COPY. Each write is one whole row, or a header or trailer. Close is called only after success.
+type CopyOutput interface {
+	io.WriteCloser
+	// Flush sends what has been written, and fails if the client has gone.
+	Flush() error
 }
 
 // LimitedSink is a Sink whose client may fetch a query's rows some at a time.

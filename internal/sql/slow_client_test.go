@@ -2,10 +2,10 @@ package sql_test
 
 import (
 	"context"
-	"io"
 	"testing"
 	"time"
 
+	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -27,7 +27,9 @@ func (c *slowClient) awaitEnd() (err error) {
 
 func (c *slowClient) Rows([][]types.Value) error { return c.awaitEnd() }
 
-func (c *slowClient) CopyOut(bool, int) (io.WriteCloser, error) { return c, nil }
+func (c *slowClient) CopyOut(bool, int) (sql.CopyOutput, error) { return c, nil }
+
+func (*slowClient) Flush() error { return nil }
 
 func (c *slowClient) Close() error { return nil }
 

@@ -207,6 +207,9 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 	p.columns = plan.Map(bound.Result, resultColumn)
 	query := newProgram(bound.Query)
 	p.hasEffects = hasEffects(bound.Query)
+	if bound.Feed != nil {
+		query.feed, p.usesTables = newFeedPlan(p.catalog, bound), true
+	}
 	if bound.Change == nil {
 		p.run = func(x *execution) (string, error) {
 			err := x.answer(query)

@@ -170,7 +170,7 @@ func (c *changer) Put(id keyspace.RowID, chain *rows.Chain, changed topology.Sta
 		c.r.noteFreedBytes(c.diskKey(id, a.group.Shelf), 0)
 	}
 	chain.Prune(c.r.horizon)
-	if !rowtxn.HasPacks(c.r.tables, id.Table) || !rowtxn.HoldsPack(chain) {
+	if !keyspace.IsLogTable(id.Table) && (!rowtxn.HasPacks(c.r.tables, id.Table) || !rowtxn.HoldsPack(chain)) {
 		if past, spilled := chain.Spill(); spilled && c.r.noteTable(keyspace.SpillTable) {
 			c.r.rows.Set(string(id.SpilledAt(chain.Stamp()).DiskKey(a.group.Shelf)), past.Append(nil))
 		}

@@ -417,6 +417,9 @@ func (r *Range) dropTable(table catalog.TableID) {
 			defer r.dropTable(hidden)
 		}
 	}
+	if keyspace.CanLog(table) && slices.Contains(r.tables, keyspace.LogTable(table)) {
+		defer r.dropTable(keyspace.LogTable(table))
+	}
 	held := slices.Contains(r.tables, table)
 	r.dropped = union(r.dropped, table)
 	r.tables = slices.DeleteFunc(slices.Clone(r.tables), func(other catalog.TableID) bool {
@@ -435,13 +438,14 @@ func (r *Range) dropTable(table catalog.TableID) {
 	}
 	for _, e := range r.groups {
 		e.DropTable(table)
+		e.Log.DropTable(table)
 	}
 }
 
 // Tables lists the tables that the range may hold data of.
 func (r *Range) Tables() []catalog.TableID {
 	return slices.DeleteFunc(slices.Clone(r.published.Load().tables), func(t catalog.TableID) bool {
-		return t == keyspace.RequestTable || keyspace.IsLayerTable(t) || keyspace.IsIdleTable(t) || keyspace.IsPackMarker(t)
+		return t == keyspace.RequestTable || keyspace.IsLayerTable(t) || keyspace.IsIdleTable(t) || keyspace.IsPackMarker(t) || keyspace.IsLogTable(t)
 	})
 }
 

@@ -291,6 +291,8 @@ type Mutation struct {
 	Moves bool
 	// Blind says that the caller needs no values of a row that is in the way. Its Conflict may then have an empty Newest.
 	Blind bool
+	// Logged adds the change to its table's log. A Writer sets it, by MarkLogged.
+	Logged bool
 	// StoredExcess is by how many bytes the stored rows that it replaces are larger than usual, if the caller knows. Replicas write those again.
 	StoredExcess int
 }

@@ -128,3 +128,15 @@ func NewestTime(newest int64, readings []Reading) int64 {
 	}
 	return newest
 }
+
+// MarkLogged has the changes logged of those of the mutations' tables that have a feed in the catalog which admits them.
+// A feed is turned on under a lock, so no commit that an earlier catalog admitted follows its first position.
+func MarkLogged(c *catalog.Catalog, tables []catalog.TableID, mutations []Mutation) {
+	for _, id := range tables {
+		if table := c.TableByID(id); table != nil && table.Feed.IsOn() {
+			for i := range mutations {
+				mutations[i].Logged = mutations[i].Logged || mutations[i].Table == id
+			}
+		}
+	}
+}

@@ -239,6 +239,9 @@ func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan
 		}
 		done.RestartClock = true
 	}
+	if err := s.restartFeeds(ctx, plan); err != nil {
+		return err
+	}
 	if err := s.reviveData(ctx, plan.Lost, done); err != nil {
 		return err
 	}

@@ -130,6 +130,7 @@ func (c *commit) checkTables(ctx context.Context) error {
 
 func (c *commit) admit(snapshot *backend.Snapshot) error {
 	c.floor, c.admitted = max(c.floor, snapshot.Stamp), snapshot.Catalog.Version
+	backend.MarkLogged(snapshot.Catalog, c.tables, c.rows)
 	return backend.AdmitWrite(c.by, snapshot.Catalog, c.tables...)
 }
 

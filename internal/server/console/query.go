@@ -215,6 +215,6 @@ func (*resultSink) CopyIn(bool, int) (io.Reader, error) {
 	return nil, sqlstate.NotSupported("COPY in the console")
 }
 
-func (*resultSink) CopyOut(bool, int) (io.WriteCloser, error) {
+func (*resultSink) CopyOut(bool, int) (sql.CopyOutput, error) {
 	return nil, sqlstate.NotSupported("COPY in the console")
 }

@@ -37,6 +37,7 @@ func (n *Node) registerJobs() *upkeep.Runner {
 	jobs.Register(holds.Job())
 	jobs.Register(n.newReaper().Job())
 	jobs.Register(segments.FollowArchiveSetting(n.meta))
+	n.registerFeedJobs(jobs)
 	jobs.Register(freezing.Mend(rollups))
 	freeze := jobs.Register(freezing.Freeze(rollups))
 	n.monitor.Gauge("shoal_rollup_delay_seconds", "For how long this node has been trying to freeze roll-ups, whose tables' expired readings stay on disk meanwhile.", func() float64 {

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"shoal/internal/sql"
 	"shoal/internal/sql/activity"
 	"shoal/internal/values/sqlstate"
 )
@@ -65,7 +66,7 @@ func (r *copyReader) Read(into []byte) (int, error) {
 	return n, nil
 }
 
-func (s *resultSink) CopyOut(binary bool, columns int) (io.WriteCloser, error) {
+func (s *resultSink) CopyOut(binary bool, columns int) (sql.CopyOutput, error) {
 	overall, each := copyFormats(binary, columns)
 	s.connection.send(&pgproto3.CopyOutResponse{OverallFormat: overall, ColumnFormatCodes: each})
 	return copyWriter{s.connection}, nil
@@ -81,6 +82,8 @@ func (w copyWriter) Write(row []byte) (int, error) {
 	}
 	return len(row), w.connection.broken
 }
+
+func (w copyWriter) Flush() error { return w.connection.flush() }
 
 func (w copyWriter) Close() error {
 	w.connection.send(&pgproto3.CopyDone{})

@@ -48,6 +48,8 @@ type Statement struct {
 	// Query gives the result, unless there is a Change, which then says what it gives.
 	Query  plan.Node
 	Change *Change
+	// Feed is set if Query calls shoal.changes.
+	Feed *Feed
 	// Result is nil if the statement returns no rows.
 	Result []catalog.Column
 	// Role is the weakest that may run the statement.
@@ -113,6 +115,9 @@ func (b *binder) bind(tree *pg.Node, declared []types.Type) *Statement {
 		b.fail(nowhere, pgerrcode.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)
 	}
 	b.statement.Literals, b.statement.Relations = b.literals.finish(), slices.Collect(maps.Keys(b.uses))
+	if b.statement.Feed != nil {
+		b.finishFeed()
+	}
 	if change := b.statement.Change; change != nil {
 		b.statement.Relations = append(b.statement.Relations, change.Table.Name)
 	}

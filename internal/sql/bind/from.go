@@ -213,6 +213,12 @@ func (b *binder) functionInFrom(node *pg.RangeFunction, s *scope) (r relation, n
 		b.refuse(at, "ROWS FROM or a column definition list")
 	}
 	name, _ = columnName(expr)
+	if b.isFeedCall(at, call) {
+		if node.Ordinality {
+			b.refuse(at, "shoal.changes WITH ORDINALITY")
+		}
+		return b.changes(at, call), name
+	}
 	if table := pgcatalog.Lookup("", name); table != nil && call != nil && len(call.Args) == 0 && !node.Ordinality {
 		// PostgreSQL has a function of the same name behind some system views.
 		b.require(catalog.AnyRole, NeedsCatalog)

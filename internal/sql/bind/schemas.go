@@ -123,6 +123,8 @@ func (b *binder) functionSchema(at int32, names []string) string {
 func (b *binder) findFunction(at int32, names []string, args []types.Type, argNames []string) (*builtin.Function, error) {
 	schema, name := b.functionSchema(at, names), names[len(names)-1]
 	switch {
+	case schema == system.Schema && name == feedFunction:
+		return nil, sqlstate.Errorf(pgerrcode.WrongObjectType, "shoal.changes returns a table; write SELECT * FROM shoal.changes(...)")
 	case schema == system.Schema:
 		b.require(system.FunctionRole(name), NeedsData)
 		return system.ResolveFunction(name, args, argNames)

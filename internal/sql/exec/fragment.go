@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/feed"
 	"shoal/internal/sql/plan"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
@@ -70,6 +71,10 @@ func NewExecutor() *Executor {
 // Execute implements scan.Executor.
 func (e *Executor) Execute(ctx context.Context, encoded, args []byte, views []scan.View, out []byte) (result []byte, resume keys.Key, err error) {
 	defer recoverBug(&err)
+	if feed.IsFragment(encoded) {
+		result, err = feed.Execute(args, views, out)
+		return result, keys.Max, err
+	}
 	f, err := e.lookup(encoded)
 	if err != nil {
 		return nil, keys.Max, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"shoal/internal/sql/feed"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/wire"
 )
@@ -13,6 +14,9 @@ import (
 // sets of spans. Partial aggregates of the same group become one row, and other rows are joined.
 func (e *Executor) Combine(ctx context.Context, encoded, args []byte, results [][]byte, out []byte) (combined []byte, err error) {
 	defer recoverBug(&err)
+	if feed.IsFragment(encoded) {
+		return append(out, bytes.Join(results, nil)...), nil
+	}
 	f, err := e.lookup(encoded)
 	if err != nil {
 		return nil, err

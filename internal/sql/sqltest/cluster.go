@@ -204,6 +204,8 @@ func (c *Cluster) Save(_ context.Context, mutations []backend.Mutation, by backe
 	if err := backend.AdmitWrite(by, c.Catalog(), backend.TablesChangedBy(mutations)...); err != nil {
 		return 0, err
 	}
+	mutations = slices.Clone(mutations)
+	backend.MarkLogged(c.Catalog(), backend.TablesChangedBy(mutations), mutations)
 	err := c.store.Commit(mutations)
 	return c.store.Stamp(), err
 }

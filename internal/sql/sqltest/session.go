@@ -113,8 +113,10 @@ func (s *Sink) Notice(severity string, notice *sqlstate.Error) {
 func (s *Sink) CopyIn(bool, int) (io.Reader, error) { return s.Input, nil }
 
 // CopyOut implements sql.Sink.
-func (s *Sink) CopyOut(bool, int) (io.WriteCloser, error) { return unclosed{&s.Result.Copied}, nil }
+func (s *Sink) CopyOut(bool, int) (sql.CopyOutput, error) { return unclosed{&s.Result.Copied}, nil }
 
 type unclosed struct{ io.Writer }
 
 func (unclosed) Close() error { return nil }
+
+func (unclosed) Flush() error { return nil }

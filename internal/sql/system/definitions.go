@@ -188,6 +188,9 @@ func listOptions(c *catalog.Catalog, table *catalog.Table, add func(kind, name, 
 	} else if table.HoldsText() && owner.QualityCodes != quality.Unstated {
 		add("setting", table.Name+".quality_codes", alter+" RESET (quality_codes)")
 	}
+	if table.Feed.IsOn() {
+		set("changes", literal(settings.FormatRetention(table.Feed.Period)))
+	}
 	if period := c.Retention(table.ID).Period; period != inherited {
 		add("retention", table.Name, fmt.Sprintf("%s SET (retention = '%s')", alter, settings.FormatRetention(period)))
 	}

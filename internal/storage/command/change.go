@@ -108,6 +108,8 @@ func (k Kind) hasTrailer() bool { return k == Commit || k == Prepare || k == Dec
 const (
 	flagMoves = 1 << iota
 	flagBlind
+	// flagLogged needs version.V7.
+	flagLogged
 )
 
 // appendTrailer appends the fields that are zero in a command which ends before them.
@@ -121,6 +123,9 @@ func (c *Change) appendTrailer(dst []byte) []byte {
 		if m.Blind {
 			flags |= flagBlind
 		}
+		if m.Logged {
+			flags |= flagLogged
+		}
 		dst = append(wire.AppendUint(dst, m.Seen), flags)
 	}
 	return dst
@@ -130,8 +135,8 @@ func (c *Change) readTrailer(in *wire.Reader) {
 	c.Limit = int(in.Uint())
 	for i := range c.Mutations {
 		m, seen, flags := &c.Mutations[i], topology.Stamp(in.Uint()), in.Byte()
-		m.Seen, m.Moves, m.Blind = seen, flags&flagMoves != 0, flags&flagBlind != 0
-		if flags&^(flagMoves|flagBlind) != 0 {
+		m.Seen, m.Moves, m.Blind, m.Logged = seen, flags&flagMoves != 0, flags&flagBlind != 0, flags&flagLogged != 0
+		if flags&^(flagMoves|flagBlind|flagLogged) != 0 {
 			in.Fail()
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/changelog"
 	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
@@ -30,6 +31,7 @@ type Group struct {
 	Shelf  keyspace.Shelf
 	Layout atomic.Pointer[Layout]
 	Rows   rows.Cache
+	Log    changelog.Index
 	// Sensors counts the pairs of device and column that have readings, and Bytes
 	// measures the columns.
 	Sensors, Bytes atomic.Int64

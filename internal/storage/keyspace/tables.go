@@ -75,3 +75,23 @@ func IsIdleTable(table catalog.TableID) bool { return table/LayerBit == idleBits
 func IdleOwner(table catalog.TableID) (owner catalog.TableID, isIdle bool) {
 	return table % LayerBit, IsIdleTable(table)
 }
+
+// logBit is set in a LogTable. catalog.SequenceTable has it too, but is the log of no table.
+const logBit = 1 << 28
+
+// CanLog reports whether a table is a user's, and so may have a LogTable.
+func CanLog(table catalog.TableID) bool { return table != 0 && table < logBit }
+
+// LogTable returns the row table that holds the log of a table's changes.
+func LogTable(table catalog.TableID) catalog.TableID { return table | logBit }
+
+// LogOwner undoes LogTable.
+func LogOwner(table catalog.TableID) (owner catalog.TableID, isLog bool) {
+	return table - logBit, table > logBit && CanLog(table-logBit)
+}
+
+// IsLogTable tells a LogTable from all others.
+func IsLogTable(table catalog.TableID) bool {
+	_, isLog := LogOwner(table)
+	return isLog
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/storage/changelog"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
@@ -80,7 +81,12 @@ func (c *changer) commit(recorded command.Decision) command.Result {
 	}
 	for i := range c.Mutations {
 		m, chain := &c.Mutations[i], c.checked(chains, i)
-		chain.Add(c.version(m))
+		v := c.version(m)
+		if m.Logged {
+			// A deletion that has been pruned is not of this stamp.
+			c.logEntry(idOf(m), c.Stamp, changelog.Entry{Old: chain.At(c.Stamp), New: v.Row}, chain.Stamp() == c.Stamp)
+		}
+		chain.Add(v)
 		c.Put(idOf(m), chain, c.Stamp)
 	}
 	result.Decision = command.Decision{Outcome: command.Committed, Stamp: c.Stamp}
@@ -132,6 +138,9 @@ func (c *changer) prepare() command.Result {
 			continue
 		}
 		chain.Locked, chain.Request, chain.Intent = true, c.Request, c.version(m)
+		if m.Logged {
+			c.logIntent(idOf(m), chain)
+		}
 		if kept, ok := c.Put(idOf(m), chain, c.Stamp); ok {
 			c.Intents.Add(c.Request.ID, kept)
 		}
@@ -198,6 +207,7 @@ func (c *changer) resolve(decision command.Decision, ids []keyspace.RowID) {
 				c.guard(id.Table, &chain.Versions[len(chain.Versions)-1])
 			}
 			c.Put(id, &chain, chain.Intent.Stamp)
+			c.logOutcome(id, decision)
 		}
 	}
 }

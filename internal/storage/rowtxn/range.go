@@ -30,6 +30,8 @@ type Rows interface {
 	// Put replaces a row's chain, which differs from the old one at stamps from changed on.
 	// It returns id in the memory of the stored key, or false if the row's table was dropped.
 	Put(id keyspace.RowID, chain *rows.Chain, changed topology.Stamp) (kept keyspace.RowID, ok bool)
+	// WillLog comes before the Put of an entry or a notice in a table's log.
+	WillLog(table catalog.TableID, device keys.Key, stamp topology.Stamp)
 	// Shelf returns where a device's rows lie, if the range has the device.
 	Shelf(device keys.Key) (shelf keyspace.Shelf, found bool)
 	// Add lists a table or a marker among those that the range Holds, unless it was Dropped.

@@ -101,6 +101,7 @@ func TestWholeNodesKeepWhatWasAcknowledged(t *testing.T) {
 	}
 	clients.Go(func() { keepRollingUp(t, run, &calm) })
 	clients.Go(func() { keepCorrecting(t, run, &calm) })
+	clients.Go(func() { keepFollowing(t, run, &calm) })
 	clients.Go(func() {
 		for ; !calm.Load() && !t.Failed(); time.Sleep(100 * time.Millisecond) {
 			some := "FROM (SELECT * FROM shoal.ranges ORDER BY random() LIMIT 1) r"

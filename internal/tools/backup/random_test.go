@@ -220,6 +220,10 @@ func (m *schemaMaker) changeSetting() {
 	m.try("ALTER SYSTEM SET %s", pick(m, "shoal.max_future = '1 hour'", "shoal.balancing = off", "shoal.lead = '10ms'", "statement_timeout = '10min'"))
 }
 
+func (m *schemaMaker) changeFeed() {
+	m.try("ALTER TABLE %s %s", client.Quote(m.table()), pick(m, "SET (changes = '7 days')", "SET (changes = '90 min')", "RESET (changes)"))
+}
+
 // changeAccess changes who may read what, and the names that clients may use.
 func (m *schemaMaker) changeAccess() {
 	name := pick(m, "ann", "Odd \"name", "user")
@@ -268,6 +272,9 @@ func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
 			for range steps / 5 {
 				pick(m, m.changeAccess, m.changeAccess, m.alter)()
 			}
+			for range 4 {
+				pick(m, m.changeFeed, m.changeFeed, m.changeRows)()
+			}
 			if seed >= plain {
 				m.try("ALTER TABLE readings RESET (retention)")
 				source.SealBusyLine(0)
@@ -280,6 +287,9 @@ func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
 			queries := []string{retentions, nodetest.BusyLineChart, "SELECT kind, name, statement FROM shoal.definitions WHERE kind NOT IN ('text', 'rejected', 'resume')",
 				"SELECT rolname, rolconfig, relname, relacl, has_table_privilege(rolname, c.oid, 'SELECT') FROM pg_roles, pg_class c WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'v', 'm')"}
 			for _, d := range manifest.Definitions {
+				if table, isFeed := strings.CutSuffix(d.Name, ".changes"); isFeed {
+					queries = append(queries, "SELECT diff, count(*) FROM shoal.changes($$"+client.Table(table)+"$$) GROUP BY 1")
+				}
 				switch d.Kind {
 				case client.RowTable:
 					queries = append(queries, "INSERT INTO "+client.Table(d.Name)+" (plant, line, device) VALUES ('new', 'l', 'd') RETURNING *")

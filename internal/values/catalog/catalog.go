@@ -41,6 +41,10 @@ type Catalog struct {
 	Mended   topology.Stamp `json:",omitzero"`
 	// Gaps has what mendings could not bring back. It needs cluster version 6, and is replaced, not changed.
 	Gaps []Gap `json:",omitempty"`
+	// FeedExpiries has those of the tables with a Feed. It is replaced, not changed.
+	FeedExpiries map[TableID]FeedExpiry `json:",omitempty"`
+	// FeedsRestarted is when a recovery last ended the positions of all feeds, in Unix microseconds. It needs cluster version 7.
+	FeedsRestarted int64 `json:",omitzero"`
 	// Holds has the oldest snapshot of each node that has had one in use for long.
 	Holds map[topology.NodeID]Hold `json:",omitempty"`
 	// Backups has the running ones, for which segments are kept. It is replaced, not changed.
@@ -122,6 +126,7 @@ type Table struct {
 	// QualityCodes says how the numeric statuses that are sent to a series table are read.
 	QualityCodes quality.Codes `json:",omitempty"`
 	Readers      Readers       `json:",omitempty"`
+	Feed         Feed          `json:",omitzero"`
 }
 
 // The positions of a series table's columns.

@@ -1,0 +1,23 @@
+package scan
+
+import (
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// ChangeBatch is a Batch that can read a table's log of changes.
+type ChangeBatch interface {
+	// Changes visits those stamped above after, in no order, and a few of them twice. If visit returns false, it wants no
+	// later change of that device, but may still get some. A Change is valid only during its visit.
+	Changes(table catalog.TableID, after topology.Stamp, visit func(Change) bool) error
+}
+
+// Change is all that the commits of one stamp did to one row.
+type Change struct {
+	Stamp  topology.Stamp
+	Device keys.Key
+	Key    string
+	// Old and New are as types.AppendRow writes them, or empty if there was no row.
+	Old, New []byte
+}

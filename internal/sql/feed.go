@@ -1,0 +1,209 @@
+package sql
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/sql/bind"
+	"shoal/internal/sql/feed"
+	"shoal/internal/system/cpu"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
+)
+
+// A statement that calls shoal.changes reads the changes first, and waits for them if need be. The rest of it then runs
+// at the snapshot at which they were read.
+
+// followWait is how often a COPY that follows a quiet feed tells its position, unless it has a wait.
+const followWait = 10 * time.Second
+
+// feedPlan is the plan of a call of shoal.changes.
+type feedPlan struct {
+	table         *catalog.Table
+	args, present *program
+	uses          *dependencies
+}
+
+func newFeedPlan(c *catalog.Catalog, bound *bind.Statement) *feedPlan {
+	f := bound.Feed
+	return &feedPlan{table: f.Table, args: newProgram(f.Args), present: newProgram(f.Present), uses: newDependencies(c, bound.Relations)}
+}
+
+// feedCall is one statement's run of that.
+type feedCall struct {
+	*feedPlan
+	feed.Feed
+	// after is where the next page starts, unless the present rows come first.
+	after       topology.Stamp
+	fromPresent bool
+	patience    time.Duration
+	follows     bool
+	rows        [][]types.Value
+}
+
+// withChanges returns the program to run in the place of p. If that calls shoal.changes, held gets the memory of its rows.
+func (x *execution) withChanges(p *program, held *memory.Reservation) (_ *program, err error) {
+	if p.feed == nil {
+		return p, nil
+	}
+	if x.feed == nil {
+		if x.feed, err = x.callFeed(p.feed); err != nil {
+			return nil, err
+		}
+	}
+	call, page := x.feed, feed.Page{Through: x.snapshot.Stamp}
+	if call.fromPresent {
+		call.fromPresent, p = false, call.present
+		x.args = append(x.args, types.NewText(call.Position(page.Through)), call.plant())
+	} else if page, err = x.awaitChanges(call); err != nil {
+		return nil, err
+	}
+	call.after = page.Through
+	if call.rows, err = call.Rows(page); err != nil {
+		return nil, err
+	}
+	return p, held.Resize(Footprint(call.rows))
+}
+
+// plant returns the one plant that is read, or NULL.
+func (c *feedCall) plant() types.Value {
+	if len(c.Plants) == 1 {
+		return types.NewText(c.Plants[0])
+	}
+	return types.Null()
+}
+
+func (x *execution) callFeed(p *feedPlan) (*feedCall, error) {
+	t, stored := &x.session.transaction, x.snapshot.Catalog.TableByID(p.table.ID)
+	if stored == nil || stored.Feed.Since != p.table.Feed.Since || slices.Contains(t.Writes.Tables, p.table.ID) {
+		return nil, sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "a transaction cannot read the changes of %q once it has written to that or given it a feed; commit first", p.table.Name)
+	}
+	args, err := x.rowOf(p.args)
+	if err != nil {
+		return nil, err
+	}
+	plants, err := x.feedPlants(p.table, args[bind.FeedPlant])
+	if err != nil {
+		return nil, err
+	}
+	call := &feedCall{feedPlan: p, Feed: feed.Of(x.snapshot.Catalog, p.table, plants), fromPresent: args[bind.FeedAfter].IsNull()}
+	if call.follows = !args[bind.FeedFollow].IsNull() && args[bind.FeedFollow].Bool(); call.follows {
+		call.patience = followWait
+	}
+	if wait := args[bind.FeedWait]; !wait.IsNull() {
+		call.patience = durationOf(wait.Interval())
+	}
+	switch {
+	case call.follows && !x.mayFollow:
+		err := sqlstate.NotSupported("follow => true outside COPY ... TO STDOUT, or with Parquet,")
+		err.Hint = "Drivers show a result only once it has ended. Call shoal.changes again from its last position."
+		return nil, err
+	case call.patience < 0 || call.follows && call.patience == 0:
+		return nil, sqlstate.Errorf(pgerrcode.InvalidParameterValue, "wait cannot be negative, nor 0 with follow")
+	case call.patience > 0 && (t.snapshot.Catalog != nil || t.HasWork()) && (call.follows || !call.fromPresent):
+		return nil, sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "shoal.changes cannot wait in a transaction that has changed something, or is above READ COMMITTED; commit first, or give no wait")
+	case !call.fromPresent:
+		call.after, err = call.Parse(args[bind.FeedAfter].Text())
+	}
+	return call, err
+}
+
+// durationOf counts a month as 30 days, and stops at a year.
+func durationOf(i types.Duration) time.Duration {
+	const day, year = 24 * time.Hour, 365 * 24 * time.Hour
+	nanos := float64(i.Micros)*float64(time.Microsecond) + (float64(i.Days)+30*float64(i.Months))*float64(day)
+	return time.Duration(max(min(nanos, float64(year)), -1))
+}
+
+// feedPlants returns those that a call reads, given its argument.
+func (x *execution) feedPlants(table *catalog.Table, plant types.Value) (catalog.Plants, error) {
+	switch isSmall := table.Kind == catalog.GlobalTable; {
+	case isSmall && plant.IsNull():
+		return nil, nil
+	case isSmall:
+		return nil, sqlstate.Errorf(pgerrcode.InvalidParameterValue, "%q has no device key, so its changes cannot be read by plant", table.Name)
+	case plant.IsNull():
+		return x.plants, nil
+	}
+	// A tail may outlive the statement's text.
+	return catalog.Plants{strings.Clone(plant.Text())}, cmp.Or(keys.CheckNames(plant.Text()), x.plants.Check(plant.Text()))
+}
+
+// awaitChanges returns a call's next page. If the statement's plan no longer fits by then, that has no changes, and leaves them to the next call.
+func (x *execution) awaitChanges(call *feedCall) (feed.Page, error) {
+	waited := false
+	page, err := x.session.engine.tails.Await(x.ctx, call.Feed, x.snapshot, call.after, call.patience, func() {
+		waited = true
+		cpu.From(x.ctx).Pause()
+	})
+	if !waited {
+		return page, err
+	}
+	// The wait is the client's own, and says nothing of how the node answers.
+	x.session.recent, x.session.input, x.started = sharedSnapshot{}, input{}, time.Now()
+	if err != nil {
+		return page, err
+	}
+	if !call.uses.holdIn(page.Snapshot.Catalog) {
+		if call.follows {
+			return page, errFeedRedefined(call)
+		}
+		return feed.Page{Through: call.after}, nil
+	}
+	x.moveTo(page.Snapshot)
+	return page, x.authorize(x.role)
+}
+
+func (x *execution) moveTo(snapshot backend.Snapshot) {
+	x.snapshot, x.catalog, x.env.StatementStart = snapshot, snapshot.Catalog, snapshot.Now
+	if x.alone() {
+		x.env.Now = snapshot.Now
+	}
+}
+
+func errFeedRedefined(call *feedCall) error {
+	err := sqlstate.Errorf(sqlstate.Conflict, "a table or view was altered while its changes were being followed")
+	err.Hint = "Run the statement again with after => '" + call.Position(call.after) + "'."
+	return err
+}
+
+// following returns a run that repeats another for as long as that follows a feed. It calls flush after each page.
+func following(run func(*execution) (string, error), flush func() error) func(*execution) (string, error) {
+	return func(x *execution) (string, error) {
+		ctx := x.ctx
+		defer func() { x.ctx = ctx }()
+		x.mayFollow = true
+		for parameters := len(x.args); ; x.args = x.args[:parameters] {
+			if tag, err := run(x); err != nil || x.feed == nil || !x.feed.follows {
+				return tag, err
+			}
+			x.feed.rows = nil
+			x.endHold()
+			if err := flush(); err != nil {
+				return "", err
+			}
+			// Each page has a deadline of its own.
+			x.ctx = backend.Afresh(ctx)
+			snapshot, err := x.config().Reader.Snapshot(x.ctx)
+			if err != nil {
+				return "", err
+			}
+			if !x.feed.uses.holdIn(snapshot.Catalog) {
+				return "", errFeedRedefined(x.feed)
+			}
+			x.moveTo(snapshot)
+			if err := x.authorize(x.role); err != nil {
+				return "", err
+			}
+		}
+	}
+}

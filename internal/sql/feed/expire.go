@@ -1,0 +1,114 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/storage/changelog"
+	"shoal/internal/storage/keyspace"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
+)
+
+const (
+	// entriesPerCommit keeps a deletion to one command.
+	entriesPerCommit = 512
+	// A log is looked through again after recheckAfter, for what a commit that was under way has added behind.
+	recheckAfter = 10 * time.Minute
+)
+
+// Expirer ends positions and frees changes. It first raises a feed's Freed in the catalog, and then deletes the entries up to
+// there as a commit does rows. So a snapshot that admits a position still has all the changes after it.
+type Expirer struct {
+	Reader backend.Reader
+	Writer backend.Writer
+	Schema backend.Schema
+
+	done map[Log]progress
+}
+
+// Log is some devices' part of a table's log.
+type Log struct {
+	Table catalog.TableID
+	Span  keys.Span
+}
+
+type progress struct {
+	through topology.Stamp
+	since   time.Time
+}
+
+// Advance commits which changes have expired. Any node may.
+func (e *Expirer) Advance(ctx context.Context) error {
+	now := e.Schema.Now()
+	if _, due := e.Schema.Catalog().AdvanceFeeds(catalog.Mark{At: now}, now); !due {
+		return nil
+	}
+	snapshot, err := e.Reader.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	return e.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		c.FeedExpiries, _ = c.AdvanceFeeds(catalog.Mark{Stamp: snapshot.Stamp, At: snapshot.Now}, snapshot.SafeNow)
+		return nil
+	})
+}
+
+// Free deletes what has expired of some logs, and all of those whose feeds are off.
+func (e *Expirer) Free(ctx context.Context, logs []Log) (err error) {
+	done := make(map[Log]progress, len(logs))
+	maps.DeleteFunc(e.done, func(_ Log, p progress) bool { return time.Since(p.since) > recheckAfter })
+	for _, log := range logs {
+		p, known := e.done[log]
+		if !known {
+			p.since = time.Now()
+		}
+		c := e.Schema.Catalog()
+		if table := c.TableByID(log.Table); table != nil && (c.FeedExpiries[log.Table].Freed > p.through || !table.Feed.IsOn() && !known) {
+			if failure := e.free(ctx, log, &p); failure != nil {
+				err = errors.Join(err, failure)
+				continue
+			}
+		}
+		done[log] = p
+	}
+	e.done = done
+	return err
+}
+
+func (e *Expirer) free(ctx context.Context, log Log, p *progress) error {
+	for {
+		snapshot, err := e.Reader.Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		table, freed := snapshot.Catalog.TableByID(log.Table), snapshot.Catalog.FeedExpiries[log.Table].Freed
+		if table == nil {
+			return nil
+		} else if !table.Feed.IsOn() {
+			freed = snapshot.Stamp
+		}
+		page, err := readLog(ctx, e.Reader, snapshot, log.Table, []keys.Span{log.Span}, p.through, freed, pageBytes)
+		if err != nil {
+			return err
+		}
+		deletions := make([]backend.Mutation, len(page.Changes))
+		for i, c := range page.Changes {
+			deletions[i] = backend.Mutation{Table: keyspace.LogTable(log.Table), Device: c.Device, RowKey: changelog.Key(c.Stamp, c.Key), Old: []types.Value{}, Seen: snapshot.Stamp}
+		}
+		for some := range slices.Chunk(deletions, entriesPerCommit) {
+			if _, err := e.Writer.Save(ctx, some, backend.Author{}); err != nil {
+				return err
+			}
+		}
+		if p.through = max(p.through, page.Through); p.through >= freed {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package feed
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
+)
+
+// fragment stands where a read has its plan. No plan starts with its first byte. It needs cluster version 7.
+var fragment = []byte{0, 1}
+
+// IsFragment reports whether Execute is what runs a read's fragment. Its results combine by being joined.
+func IsFragment(encoded []byte) bool { return bytes.Equal(encoded, fragment) }
+
+// place orders all the changes of a table. One with no device comes before the changes of its stamp.
+type place struct {
+	stamp  topology.Stamp
+	device keys.Key
+	key    string
+}
+
+func placeOf(c *scan.Change) place { return place{c.Stamp, c.Device, c.Key} }
+
+func (p place) compare(other place) int {
+	return cmp.Or(cmp.Compare(p.stamp, other.stamp), cmp.Compare(p.device, other.device), strings.Compare(p.key, other.key))
+}
+
+func (p place) append(dst []byte) []byte {
+	return wire.AppendBytes(wire.AppendBytes(wire.AppendUint(dst, p.stamp), p.device), p.key)
+}
+
+func readPlace(in *wire.Reader) place {
+	return place{topology.Stamp(in.Uint()), keys.Key(in.Text()), in.Text()}
+}
+
+// excerpt collects a table's changes from one place up to another. When those take too much room, it ends sooner.
+type excerpt struct {
+	table     catalog.TableID
+	from, end place
+	room      int
+
+	changes []scan.Change
+	bytes   int
+}
+
+func sizeOf(c *scan.Change) int {
+	const overhead = 96
+	return overhead + len(c.Device) + len(c.Key) + len(c.Old) + len(c.New)
+}
+
+// add copies a change, if it is wanted. It reports whether any later one may be.
+func (e *excerpt) add(c scan.Change) (wantsLater bool) {
+	at := placeOf(&c)
+	if at.compare(e.end) >= 0 {
+		return false
+	}
+	if at.compare(e.from) >= 0 {
+		c.Old, c.New = bytes.Clone(c.Old), bytes.Clone(c.New)
+		e.changes, e.bytes = append(e.changes, c), e.bytes+sizeOf(&c)
+		if e.bytes > 2*e.room {
+			e.trim()
+		}
+	}
+	return true
+}
+
+// trim leaves the first changes in order, once each. It keeps one even if there is no room for that.
+func (e *excerpt) trim() {
+	order := func(a, b scan.Change) int { return placeOf(&a).compare(placeOf(&b)) }
+	slices.SortFunc(e.changes, order)
+	e.changes, e.bytes = slices.CompactFunc(e.changes, func(a, b scan.Change) bool { return order(a, b) == 0 }), 0
+	for i := range e.changes {
+		if at := placeOf(&e.changes[i]); at.compare(e.end) >= 0 || e.bytes >= e.room {
+			if at.compare(e.end) < 0 {
+				e.end = at
+			}
+			e.changes = slices.Delete(e.changes, i, len(e.changes))
+			return
+		}
+		e.bytes += sizeOf(&e.changes[i])
+	}
+}
+
+func (e *excerpt) appendRequest(dst []byte) []byte {
+	return wire.AppendUint(e.end.append(e.from.append(wire.AppendUint(dst, e.table))), e.room)
+}
+
+func (e *excerpt) appendResult(dst []byte) []byte {
+	dst = wire.AppendUint(e.end.append(dst), len(e.changes))
+	for i := range e.changes {
+		c := &e.changes[i]
+		dst = wire.AppendBytes(wire.AppendBytes(placeOf(c).append(dst), c.Old), c.New)
+	}
+	return dst
+}
+
+// merge adds what other spans have given.
+func (e *excerpt) merge(results []byte) error {
+	in := wire.NewReader(results)
+	for in.Len() > 0 {
+		if end := readPlace(&in); end.compare(e.end) < 0 {
+			e.end = end
+		}
+		for range in.Count() {
+			at := readPlace(&in)
+			e.add(scan.Change{Stamp: at.stamp, Device: at.device, Key: at.key, Old: in.Bytes(), New: in.Bytes()})
+		}
+	}
+	return in.Err()
+}
+
+var errNoLog = errors.New("this store keeps no log of changes")
+
+// Execute is scan.Executor's for the fragment that reads a feed. It covers all its views.
+func Execute(args []byte, views []scan.View, out []byte) ([]byte, error) {
+	in := wire.NewReader(args)
+	e := excerpt{table: catalog.TableID(in.Uint()), from: readPlace(&in), end: readPlace(&in), room: int(in.Uint())}
+	if err := in.End(); err != nil {
+		return nil, err
+	}
+	scan.Narrow(views, scan.TableScope{Table: e.table, Cutoff: catalog.NoCutoff})
+	add := e.add
+	for _, view := range views {
+		err := view.Batches(func(batch scan.Batch) error {
+			logged, ok := batch.(scan.ChangeBatch)
+			if !ok {
+				return errNoLog
+			}
+			return logged.Changes(e.table, e.from.stamp-1, add)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	e.trim()
+	return e.appendResult(out), nil
+}

@@ -1,0 +1,174 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
+)
+
+const (
+	// A tail pauses between its reads for leastPause, or for pausePerNode for each node that it asks.
+	leastPause, pausePerNode = 10 * time.Millisecond, time.Millisecond
+	// linger keeps what a tail knows for its readers' next calls.
+	linger = time.Second
+)
+
+// Tails waits for changes on behalf of a node's readers. All who wait for one feed share one series of reads, and
+// nothing is read or kept while nobody waits. Reader is set before it is used.
+type Tails struct {
+	Reader backend.Reader
+
+	mu    sync.Mutex
+	tails map[tailKey]*tail
+}
+
+type tailKey struct {
+	table  catalog.TableID
+	tag    uint32
+	plants string
+	every  bool
+}
+
+// tail is the readers of one feed. Tails.mu guards it.
+type tail struct {
+	Feed
+	waiters []*waiter
+	joined  chan struct{}
+	// The feed has no change above quiet, up to through.
+	quiet, through topology.Stamp
+}
+
+type waiter struct {
+	// after belongs to the tail's goroutine.
+	after topology.Stamp
+	until time.Time
+	// gone ends when the reader no longer waits.
+	gone   context.Context
+	result *wait.Future[Page]
+}
+
+func (f Feed) key() tailKey {
+	return tailKey{f.Table.ID, f.tag, strings.Join(f.Plants, "\x00"), f.Plants == nil}
+}
+
+// Await is Feed.Read, except that it waits for some time for there to be changes. The page may be of a later snapshot.
+func (t *Tails) Await(ctx context.Context, f Feed, snapshot backend.Snapshot, after topology.Stamp, patience time.Duration, beforeWait func()) (Page, error) {
+	if patience <= 0 || !t.isAtEnd(f, after) {
+		page, err := f.Read(ctx, t.Reader, snapshot, after)
+		if err != nil || len(page.Changes) > 0 || patience <= 0 {
+			return page, err
+		}
+		after = page.Through
+	} else if err := f.check(snapshot.Catalog, after); err != nil {
+		return Page{}, err
+	}
+	beforeWait()
+	gone, leave := context.WithCancel(context.Background())
+	defer leave()
+	w := &waiter{after: after, until: time.Now().Add(patience), gone: gone, result: wait.NewFuture[Page]()}
+	t.join(f, w)
+	return w.result.Get(ctx)
+}
+
+// isAtEnd reports whether a stamp is known to follow all the changes that the feed's tail has met.
+func (t *Tails) isAtEnd(f Feed, after topology.Stamp) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	known := t.tails[f.key()]
+	return known != nil && known.quiet <= after && after <= known.through
+}
+
+func (t *Tails) join(f Feed, w *waiter) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	own := t.tails[f.key()]
+	if own == nil {
+		if t.tails == nil {
+			t.tails = map[tailKey]*tail{}
+		}
+		own = &tail{Feed: f, joined: make(chan struct{}, 1), quiet: w.after, through: w.after}
+		t.tails[f.key()] = own
+		go t.follow(own)
+	}
+	if w.after >= own.quiet {
+		w.after = max(w.after, own.through)
+	}
+	own.waiters = append(own.waiters, w)
+	select {
+	case own.joined <- struct{}{}:
+	default:
+	}
+}
+
+// follow reads for a tail's waiters until it has had none for a while.
+func (t *Tails) follow(own *tail) {
+	var waiting []*waiter
+	for {
+		idle := false
+		if len(waiting) == 0 {
+			select {
+			case <-own.joined:
+			case <-time.After(linger):
+				idle = true
+			}
+		}
+		t.mu.Lock()
+		waiting, own.waiters = slices.DeleteFunc(append(waiting, own.waiters...), func(w *waiter) bool { return w.gone.Err() != nil }), nil
+		if idle && len(waiting) == 0 {
+			delete(t.tails, own.key())
+			t.mu.Unlock()
+			return
+		}
+		t.mu.Unlock()
+		if len(waiting) > 0 {
+			var pause time.Duration
+			waiting, pause = t.poll(own, waiting)
+			time.Sleep(pause)
+		}
+	}
+}
+
+// poll reads once, at a snapshot that is taken after the waiters came. It returns those who wait on.
+func (t *Tails) poll(own *tail, waiting []*waiter) (_ []*waiter, pause time.Duration) {
+	ctx, began := context.Background(), time.Now()
+	from := waiting[0].after
+	for _, w := range waiting {
+		from = min(from, w.after)
+	}
+	var page Page
+	snapshot, err := t.Reader.Snapshot(ctx)
+	if err == nil {
+		page, err = own.Read(ctx, t.Reader, snapshot, from)
+	}
+	if err == nil {
+		t.mu.Lock()
+		own.learn(from, page)
+		t.mu.Unlock()
+	}
+	return slices.DeleteFunc(waiting, func(w *waiter) bool {
+		part := page.after(w.after)
+		// One waiter's position may have expired, and not another's.
+		retries := err != nil && snapshot.Catalog != nil && own.check(snapshot.Catalog, from) != nil && own.check(snapshot.Catalog, w.after) == nil
+		if w.after = part.Through; retries || err == nil && len(part.Changes) == 0 && began.Before(w.until) {
+			return false
+		}
+		w.result.Set(part, err)
+		return true
+	}), max(leastPause, time.Duration(page.nodes)*pausePerNode)
+}
+
+func (own *tail) learn(from topology.Stamp, page Page) {
+	if n := len(page.Changes); n > 0 {
+		own.quiet = page.Changes[n-1].Stamp
+	} else if from < own.quiet || from > own.through {
+		own.quiet = from
+	}
+	own.through = page.Through
+}

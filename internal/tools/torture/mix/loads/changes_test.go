@@ -1,0 +1,29 @@
+package loads
+
+import (
+	"testing"
+
+	"shoal/internal/tools/torture/mix/mixtest"
+)
+
+func TestAFeedThatDiffersFromItsTableIsCaught(t *testing.T) {
+	const start, moved = "p1 1 a 5,p1 1 b -5,p1 0 / 0,table 1 a 5,table 1 b -5", "table 1 a 7,table 1 b -7"
+	const commit = "p2 -1 a 5,p2 -1 b -5,p2 1 a 7,p2 1 b -7,"
+	for name, c := range map[string]struct {
+		replies []string
+		want    string
+	}{
+		"sound":    {[]string{commit + moved, "!58000", "p3 0 / 0," + moved}, ""},
+		"missed":   {[]string{"p2 0 / 0," + moved}, "feed"},
+		"repeated": {[]string{commit + moved, commit + moved}, "feed-order"},
+		"again":    {[]string{commit + moved, "p3 -1 a 5,p3 -1 b -5,p3 1 a 7,p3 1 b -7," + moved}, "feed"},
+		"torn":     {[]string{"p2 -1 a 5,p2 1 a 7,p3 -1 b -5,p3 1 b -7," + moved}, "feed-torn"},
+		"ghost":    {[]string{commit + "table 1 a 5,table 1 b -5"}, "feed"},
+		"back":     {[]string{"p0 0 / 0,table 1 a 5,table 1 b -5"}, "feed-order"},
+	} {
+		s := mixtest.NewStandIn(t)
+		s.On("shoal.changes", append([]string{start}, c.replies...)...)
+		s.Steps(newChanges(s.Run), 1, 1+len(c.replies))
+		mixtest.Expect(&s.History, t, name, c.want)
+	}
+}

@@ -1,0 +1,89 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"shoal/internal/values/topology"
+)
+
+// Feed says that a table's changes are logged. The zero Feed is none. It needs cluster version 7.
+type Feed struct {
+	// Period is for how long a change can be read.
+	Period time.Duration
+	// Since is when the feed was turned on, in Unix microseconds. It tells the feed's positions from those of an earlier one.
+	Since int64
+}
+
+// IsOn reports whether there is a feed.
+func (f Feed) IsOn() bool { return f.Period != 0 }
+
+// WithPeriod returns the feed after a change of its period, which is 0 to turn it off.
+func (f Feed) WithPeriod(period time.Duration, now int64) Feed {
+	switch {
+	case period == 0:
+		return Feed{}
+	case !f.IsOn():
+		return Feed{Period: period, Since: now}
+	}
+	return Feed{Period: period, Since: f.Since}
+}
+
+// FeedExpiry says which of a feed's changes have expired. Stamps tell nothing of wall time, so it marks that now and then.
+type FeedExpiry struct {
+	// Freed is the stamp up to which changes may be gone.
+	Freed topology.Stamp
+	// Marks are above Freed, oldest first.
+	Marks []Mark `json:",omitempty"`
+}
+
+// Mark says that the changes up to a stamp were made by a time, in Unix microseconds.
+type Mark struct {
+	Stamp topology.Stamp
+	At    int64
+}
+
+// marksPerPeriod makes a change last up to a sixteenth longer than its period.
+const marksPerPeriod = 16
+
+// Advanced returns the expiry at a present mark, and whether that is another. Changes expire by safeNow.
+func (e FeedExpiry) Advanced(period time.Duration, present Mark, safeNow int64) (_ FeedExpiry, differs bool) {
+	for len(e.Marks) > 0 && e.Marks[0].At <= safeNow-period.Microseconds() {
+		e.Freed, e.Marks, differs = e.Marks[0].Stamp, e.Marks[1:], true
+	}
+	if i := slices.IndexFunc(e.Marks, func(m Mark) bool { return m.At > present.At+period.Microseconds() }); i >= 0 {
+		// The clocks were ahead. The next mark covers those changes.
+		e.Marks, differs = e.Marks[:i], true
+	}
+	if n := len(e.Marks); n == 0 || present.At-e.Marks[n-1].At >= period.Microseconds()/marksPerPeriod {
+		e.Marks, differs = append(slices.Clip(e.Marks), present), true
+	}
+	return e, differs
+}
+
+// Feeds lists the tables that have one.
+func (c *Catalog) Feeds() (tables []*Table) {
+	for _, table := range c.Tables {
+		if table.Feed.IsOn() {
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}
+
+// AdvanceFeeds returns what FeedExpiries should be at a present mark, and whether that is anything new.
+func (c *Catalog) AdvanceFeeds(present Mark, safeNow int64) (next map[TableID]FeedExpiry, differs bool) {
+	for _, table := range c.Feeds() {
+		if next == nil {
+			next = map[TableID]FeedExpiry{}
+		}
+		advanced, changed := c.FeedExpiries[table.ID].Advanced(table.Feed.Period, present, safeNow)
+		next[table.ID], differs = advanced, differs || changed
+	}
+	for id := range maps.Keys(c.FeedExpiries) {
+		_, stays := next[id]
+		differs = differs || !stays
+	}
+	return next, differs
+}
