@@ -12,6 +12,7 @@ import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/router"
 	"shoal/internal/router/ask"
+	"shoal/internal/router/choose"
 	"shoal/internal/router/directory"
 	"shoal/internal/router/sched"
 	"shoal/internal/router/serve"
@@ -101,7 +102,7 @@ func BenchmarkRead(b *testing.B) {
 		})
 		b.Cleanup(routers[id].Close)
 	}
-	routers[5].UseHubs([]topology.NodeID{4})
+	routers[5].UseRoutes(choose.Routes{Servers: [][]topology.NodeID{{4}}})
 	for _, from := range []struct {
 		name string
 		node topology.NodeID

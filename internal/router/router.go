@@ -165,16 +165,12 @@ type onlyReplicas struct{ *replica.Host }
 func (onlyReplicas) Asked(*topology.Range) {}
 func (onlyReplicas) Late(*topology.Range)  {}
 
-// UseHubs makes the node hand its requests to the given nodes, best first, or to none. It
-// is called every second or two, and then keeps their links open.
-func (r *Router) UseHubs(hubs []topology.NodeID) {
-	for _, hub := range r.view.UseHubs(hubs) {
-		r.KeepLink(hub)
+// UseRoutes is that of choose.View. It is called every second or two, and then keeps the servers' links open.
+func (r *Router) UseRoutes(routes choose.Routes) {
+	for _, server := range r.view.UseRoutes(routes) {
+		r.KeepLink(server)
 	}
 }
-
-// UseStanding is that of choose.View.
-func (r *Router) UseStanding(standing choose.Standing) { r.view.UseStanding(standing) }
 
 // SetLarge sets choose.View.Large.
 func (r *Router) SetLarge(large bool) { r.view.Large.Store(large) }
@@ -182,7 +178,7 @@ func (r *Router) SetLarge(large bool) { r.view.Large.Store(large) }
 // IsLarge returns what SetLarge was last given.
 func (r *Router) IsLarge() bool { return r.view.Large.Load() }
 
-// Forwards reports whether the node has hubs.
+// Forwards reports whether the node has servers.
 func (r *Router) Forwards() bool { return r.view.Forwards() }
 
 // KeepLink is that of gather.Gatherer.
@@ -243,9 +239,9 @@ type Stats struct {
 	Retries, Probes uint64
 	// Denied counts the retries, hedges and probes that were put off for lack of budget.
 	Denied uint64
-	// Own counts the node's own reads and writes, of which Forwarded went to a hub. Routed counts
-	// those that this node took to replicas, for itself or for others, and RoutedReads the reads among those.
-	Own, Forwarded, Routed, RoutedReads uint64
+	// Own counts the node's own reads and writes, of which Forwarded went to a server. Routed counts
+	// those that this node took to replicas, for itself or for others.
+	Own, Forwarded, Routed uint64
 	// LocalWork is the time for which routed reads scanned this node's own copies.
 	LocalWork time.Duration
 	// Shed counts the requests that this node refused because it was overloaded.
@@ -259,7 +255,7 @@ func (r *Router) Stats() Stats {
 	v, budget := r.view, &r.view.Peers.Budget
 	s := Stats{
 		Hedges: budget.Spent[peers.Hedge].Load(), Retries: budget.Spent[peers.Retry].Load(), Probes: budget.Spent[peers.Probe].Load(), Denied: budget.Denied.Load(),
-		Own: v.Own.Load(), Forwarded: v.Forwarded.Load(), Routed: v.Routed.Load(), RoutedReads: v.RoutedReads.Load(), Shed: r.admission.ShedCount(), Unfinished: r.Unfinished(),
+		Own: v.Own.Load(), Forwarded: v.Forwarded.Load(), Routed: v.Routed.Load(), Shed: r.admission.ShedCount(), Unfinished: r.Unfinished(),
 	}
 	s.Reads, s.Nodes = r.Counts()
 	s.Requests, s.Stalls, s.LocalWork = r.gatherer.Counts()

@@ -87,13 +87,12 @@ type NodeLoad struct {
 	FarthestPeerMillis float64
 	// WorkMillisPerSecond is the part of the CPU time that moves with replicas.
 	WorkMillisPerSecond float64
-	// RoutingMillisPerSecond estimates the time that goes to taking requests to replicas, as a hub does.
+	// RoutingMillisPerSecond estimates the time that goes to taking requests to replicas, as a server does.
 	RoutingMillisPerSecond float64
-	// Hub is set if other nodes hand their requests to this one. HubSizes is zero except from
-	// the one node of each zone that decides it.
+	// Hub is set for a server or a relay.
 	Hub      bool
 	HubSizes HubSizes
-	// Standing is the share of all ranges of which the node keeps standing copies.
+	// Standing is the share of all ranges of which the node has loaded its standing copies.
 	Standing Share
 	// MachineBusy is the share of time for which the machine's cores, or the node's own if that is more, are in use, and
 	// Fill that of its memory or disk, whichever is fuller, that its own data takes. Both run to 1.
@@ -117,15 +116,12 @@ type NodeLoad struct {
 	Awaits Awaited
 }
 
-// HubSizes is how many relays and hubs a zone uses, and into how many shares those divide the ranges. With no shares, they keep no standing copies.
+// HubSizes is what a node thinks its zone needs. A server sets Shares, to the number that its memory calls for.
+// Only release 0.5.0 sets the others, and they are passed on for its sake.
 type HubSizes struct{ Relays, Hubs, Shares int }
 
 // Share is one of some equal parts, counted from 0. The zero Share is none.
 type Share struct{ Nth, Of int }
-
-// Holders are the nodes whose standing copies of a range another should read, best first: two of its own zone, and one
-// of another. Any may be 0.
-type Holders [3]topology.NodeID
 
 // Room is how much more a node can take in replicas, and still work. The zero value is not measured, and has no limit.
 type Room struct {

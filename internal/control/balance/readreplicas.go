@@ -22,7 +22,7 @@ const (
 )
 
 // measureCopiesLocked adds the node's read replica copies to held and to reports, and returns their work. That of standing
-// copies is left out: it is what a hub is for, and would send a hub's voters away only for their size to bring them back.
+// copies is left out: it is what a server is for, and would send a server's voters away only for their size to bring them back.
 func (b *Balancer) measureCopiesLocked(held map[topology.RangeID]*replicaUsage, reports map[topology.NodeID][]byte,
 	next func(replica.RangeStatus) (*replicaUsage, rangeload.Usage)) (work float64) {
 	for _, local := range b.Copies() {

@@ -5,7 +5,7 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// gist is the part of a load that decides where replicas go, and how many hubs there are.
+// gist is the part of a load that decides where replicas go, and how many servers there are.
 type gist struct {
 	exact
 	work, weight, routing float32

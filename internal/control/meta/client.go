@@ -52,8 +52,8 @@ type Client struct {
 	view      atomic.Pointer[View]
 	// leader and reader are the nodes to ask first for a command and for a read, or 0.
 	leader, reader atomic.Uint32
-	// hub, unless it is 0, is asked for a newer catalog before they are.
-	hub atomic.Uint32
+	// server, unless it is 0, is asked for a newer catalog before they are.
+	server atomic.Uint32
 	// presentAt is when a replica last answered as part of a majority.
 	presentAt atomic.Pointer[time.Time]
 
@@ -204,7 +204,7 @@ func (c *Client) syncFromMetaRange(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case version := <-c.outdated:
-			if c.Catalog().Version >= version || c.syncFromHub(ctx, version) {
+			if c.Catalog().Version >= version || c.syncFromServer(ctx, version) {
 				continue
 			}
 			if _, err := c.ask(ctx, request{}); err != nil {
@@ -214,15 +214,15 @@ func (c *Client) syncFromMetaRange(ctx context.Context) {
 	}
 }
 
-// UseHub has the node get each new catalog through another, or with 0 from the meta range. Thousands
+// UseServer has the node get each new catalog through another, or with 0 from the meta range. Thousands
 // of nodes would otherwise all connect to that at once.
-func (c *Client) UseHub(hub topology.NodeID) { c.hub.Store(uint32(hub)) }
+func (c *Client) UseServer(server topology.NodeID) { c.server.Store(uint32(server)) }
 
-func (c *Client) syncFromHub(ctx context.Context, version uint64) (done bool) {
-	if hub := topology.NodeID(c.hub.Load()); hub != 0 {
+func (c *Client) syncFromServer(ctx context.Context, version uint64) (done bool) {
+	if server := topology.NodeID(c.server.Load()); server != 0 {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout/2)
 		defer cancel()
-		_, _ = c.call(ctx, hub, kindSync, request{CatalogVersion: version}) // The meta range is asked next.
+		_, _ = c.call(ctx, server, kindSync, request{CatalogVersion: version}) // The meta range is asked next.
 	}
 	return c.Catalog().Version >= version
 }

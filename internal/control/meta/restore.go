@@ -109,7 +109,9 @@ func (s *state) restoreView(survivor *delta, leap bool, recovery Recovery) *sqls
 		}
 		next.shutOut(recovery, surveyed)
 	}
-	next.catalogRevision = next.Revision
+	if next.catalogRevision = next.Revision; next.Roles != nil {
+		next.rolesRevision = next.Revision
+	}
 	for i := range next.Nodes {
 		next.Nodes[i].Revision = next.Revision
 	}

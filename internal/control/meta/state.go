@@ -51,6 +51,7 @@ type command struct {
 	// Propose and VerdictFloor are for the verdicts.Ledger. Propose comes alone.
 	Propose      *proposal
 	VerdictFloor topology.Stamp
+	Roles        *topology.Roles `cbor:",omitzero"`
 }
 
 type stateChange struct {
@@ -187,6 +188,9 @@ func (s *state) apply(c command) outcome {
 	}
 	if c.Keepers != nil {
 		result.Stale = !s.changeKeepers(*c.Keepers)
+	}
+	if c.Roles != nil {
+		s.setRoles(c.Roles)
 	}
 	if c.VerdictFloor != 0 {
 		s.ledger.Forget(c.VerdictFloor)

@@ -58,6 +58,9 @@ type View struct {
 	// Meta is the meta range itself.
 	Meta    *topology.Range
 	Catalog *catalog.Catalog
+	// Roles is nil until a large cluster of version 7 has been dealt. It last changed at rolesRevision.
+	Roles         *topology.Roles
+	rolesRevision uint64
 
 	// The catalog was last stored whole at catalogRevision, and has had some patches since.
 	catalogJSON     []byte
@@ -110,6 +113,8 @@ type delta struct {
 	Catalog         []byte
 	CatalogRevision uint64
 	Patches         []patch
+	Roles           *topology.Roles `cbor:",omitzero"`
+	RolesRevision   uint64          `cbor:",omitzero"`
 }
 
 // since returns nil if v holds nothing newer than revision.
@@ -122,6 +127,9 @@ func (v *View) since(revision uint64) *delta {
 		if node.Revision > revision {
 			d.Nodes = append(d.Nodes, node)
 		}
+	}
+	if v.rolesRevision > revision {
+		d.Roles, d.RolesRevision = v.Roles, v.rolesRevision
 	}
 	if v.catalogRevision > revision {
 		d.Catalog, d.CatalogRevision, d.Patches = v.catalogJSON, v.catalogRevision, v.patches
@@ -152,6 +160,9 @@ func (v *View) with(d *delta) (*View, error) {
 			next.Nodes = append(next.Nodes, make([]Node, int(node.ID)-len(next.Nodes))...)
 		}
 		next.Nodes[node.ID-1] = node
+	}
+	if d.RolesRevision > v.rolesRevision {
+		next.Roles, next.rolesRevision = d.Roles, d.RolesRevision
 	}
 	var err error
 	if d.CatalogRevision > v.catalogRevision {

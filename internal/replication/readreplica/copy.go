@@ -35,9 +35,6 @@ type readReplica struct {
 	// busy is set while a job uses the data.
 	busy, dropped bool
 
-	// early holds the subscriptions to the pieces of a split that is still queued.
-	early []*message
-
 	waiters []waiter
 	savedAt time.Duration
 	// readAt is when the copy last had a reader, and readBelowAt when it last heard of a read replica's.
@@ -80,7 +77,7 @@ func (h *Host) advance(f *feed) {
 			// A copy that is dropped loses its Local at once, even during a job.
 			oldest := c.local.Oldest()
 			h.startJob(f, func() { c.data.Forget(oldest) }, func() {})
-		case len(c.queued) == 0 || h.defersWrites(f):
+		case len(c.queued) == 0:
 			return
 		case c.queued[0].Range != c.applied.Range:
 			h.applyChange(f)
@@ -150,18 +147,6 @@ func (h *Host) applyChange(f *feed) {
 		}
 		c.local = replica.NewLocal(c.applied, c.data)
 	})
-	h.admitEarly(c)
-}
-
-func (h *Host) admitEarly(c *readReplica) {
-	for _, m := range c.early {
-		h.post(func() {
-			if !h.stopped {
-				h.handle(m)
-			}
-		})
-	}
-	c.early = nil
 }
 
 func (h *Host) split(f *feed, e replica.Entry) {

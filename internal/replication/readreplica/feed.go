@@ -14,7 +14,7 @@ const (
 	childTimeout = 5 * time.Second
 	// maxKeptBytes bounds a feed's recent entries.
 	maxKeptBytes = 8 << 20
-	// fewFeeds is the most ranges whose entries a standing copy that voters feed passes on one by one.
+	// fewFeeds is the most ranges whose entries a node passes on to standing copies one by one.
 	fewFeeds = 3
 )
 
@@ -33,6 +33,8 @@ type feed struct {
 	children []*child
 	// suitors holds when the last few nodes subscribed, or said that another voter feeds them.
 	suitors [crowd]suitor
+	// Until servedUntil, the range is known to have a standing copy, which another voter may feed.
+	servedUntil time.Duration
 	// nextChild is the one that the next subscriber is sent on to.
 	nextChild int
 	// waiting holds the subscriptions that need the feed to start or to catch up, or a snapshot to begin.
@@ -70,10 +72,8 @@ type child struct {
 	sentAt       time.Duration
 	// resends counts the times that chunks were sent again.
 	resends int
-	// From readUntil the child is idle. It then has yet to be sent the last unsent entries.
-	readUntil   time.Duration
-	unsent      uint64
-	unsentBytes int
+	// stands means that it is a standing copy.
+	stands bool
 }
 
 func (f *feed) started() bool { return f.head.Range != nil }
@@ -115,9 +115,7 @@ func (h *Host) raiseClosed(f *feed, closed topology.Stamp, spare time.Duration) 
 	before := f.head.Closed
 	f.head.Closed = closed
 	for _, c := range f.children {
-		if h.keepsUp(c) {
-			h.queue(c.node, f.closedMessage())
-		}
+		h.queue(c.node, f.closedMessage())
 	}
 	h.flushFor(f, before, spare)
 }
@@ -127,7 +125,7 @@ func (h *Host) raiseClosed(f *feed, closed topology.Stamp, spare time.Duration) 
 func (h *Host) flushFor(f *feed, before topology.Stamp, spare time.Duration) {
 	switch {
 	case len(f.children) == 0 || f.head.Closed <= before || !f.head.Ahead && f.awaited <= before:
-	case f.awaited <= before && f.stands() && f.depth() == 1 && len(h.feeds) > fewFeeds:
+	case f.awaited <= before && f.children[0].stands && len(h.feeds) > fewFeeds:
 		h.flushTogether()
 	case f.awaited <= before:
 		h.flushWithin(spare)
@@ -145,7 +143,7 @@ func (h *Host) extend(f *feed, e replica.Entry, encoded []byte) {
 	e.Writes, e.Pieces, e.Closed = nil, nil, max(e.Closed, f.head.Closed)
 	f.head, f.recent, f.recentBytes = e, append(f.recent, keptEntry{e.Term, encoded, h.now}), f.recentBytes+len(encoded)
 	for _, c := range f.children {
-		h.passOn(f, c, encoded, e.Range != before.Range)
+		h.queue(c.node, message{kind: kindEntry, rangeID: f.id, payload: encoded})
 	}
 	if h.flushFor(f, before.Closed, 0); e.Range != before.Range || e.Ahead != before.Ahead {
 		h.flushSoon()
@@ -163,7 +161,6 @@ func (h *Host) sendEntriesAfter(f *feed, c *child, index uint64) {
 		h.send(c.node, message{kind: kindEntry, rangeID: f.id, payload: kept.encoded})
 	}
 	h.send(c.node, f.closedMessage())
-	c.unsent, c.unsentBytes = 0, 0
 }
 
 func (f *feed) child(node topology.NodeID) *child {
@@ -247,9 +244,7 @@ func (h *Host) handleReport(f *feed, c *child, m *message) {
 	default:
 		f.removeChild(c.node)
 		h.send(c.node, message{kind: kindGone, rangeID: f.id})
-		return
 	}
-	h.answerIdle(f, c, m)
 }
 
 func (h *Host) tickChildren(f *feed) {

@@ -13,7 +13,7 @@ import (
 const (
 	// A node with no copy, and no read replica to feed, does not tick.
 	tickInterval = 50 * time.Millisecond
-	// gatherFor comes out of the lead of every range that one standing copy feeds to another.
+	// gatherFor comes out of the lead of every range that has standing copies.
 	gatherFor = 6 * time.Millisecond
 	// maxInboxBytes bounds the frames that wait for a step. Later ones are dropped.
 	maxInboxBytes   = 64 << 20
@@ -194,8 +194,7 @@ func (h *Host) flushWithin(delay time.Duration) {
 	}
 }
 
-// flushTogether lets the entries of many ranges share frames. They then stay together all the way down
-// the tree, where a packet costs more than the entries in it.
+// flushTogether lets the entries of many ranges share frames. A packet costs more than the entries in it.
 func (h *Host) flushTogether() {
 	if !h.gathering {
 		h.gathering = true
@@ -276,7 +275,6 @@ func (h *Host) remove(f *feed) {
 	if f.readReplica != nil {
 		h.tellFeeder(f, message{kind: kindLeave})
 		h.dropCopy(f.readReplica)
-		h.admitEarly(f.readReplica)
 	}
 }
 

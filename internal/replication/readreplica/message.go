@@ -16,7 +16,7 @@ const (
 	// it asks for a snapshot of the span whose digest is number: demand.Reads is then
 	// how often a second the sender asks, and flag says that it has done so for a while. node is
 	// a feeder that is not to be suggested, and hops counts the nodes that were asked before. A
-	// payload describes the range, and asks a receiver that lacks it to follow it.
+	// payload is from release 0.5.0, and is ignored.
 	kindSubscribe messageKind = iota + 1
 	// kindStandby asks a voter to keep recent entries, in case the sender's feeder fails.
 	kindStandby
@@ -60,7 +60,7 @@ type message struct {
 	node                topology.NodeID
 	hops                int
 	flag                bool
-	// urgent goes with the messages of a snapshot that readers should wait for, and with a subscription for a standing copy.
+	// urgent goes with the messages of a snapshot that readers should wait for, and with the subscription and standby of a standing copy.
 	urgent  bool
 	demand  replica.Demand
 	payload []byte

@@ -125,12 +125,11 @@ func (h *Host) AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func(
 		f.readReplica.waiters = append(f.readReplica.waiters, waiter{stamp, h.now + waitTimeout, done})
 		h.counters.waits.Add(1)
 		demand := replica.Demand{Stamp: stamp}
-		if c := f.readReplica; f.head.Ahead && c.load == nil && h.now < c.fedUntil && h.now-c.fedSince >= wakeTime {
+		if c := f.readReplica; f.head.Ahead && c.load == nil {
 			demand.Waits = 1
 		}
 		h.addDemand(f, demand)
 		f.readReplica.readAt = h.now
-		h.advance(f)
 	})
 }
 
@@ -198,8 +197,6 @@ func (h *Host) noteReads(described *topology.Range, reads uint64) {
 type wish struct {
 	reads   float64
 	lasting bool
-	// forStanding means that another node wants a standing copy through this one.
-	forStanding bool
 }
 
 func (x *interests) add(now time.Duration, described *topology.Range, added uint64, tuning *Tuning) (_ wish, due bool) {

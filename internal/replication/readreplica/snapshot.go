@@ -19,8 +19,6 @@ const (
 	// Up to chunksPerJob are made in one go, since each step of an overloaded voter waits behind its readers.
 	// The first jobs are shorter, so that sending starts early.
 	chunksPerJob = 8
-	// A standing copy that serves other hubs' reads has little time to spare, and waits gentlePause after each chunk.
-	gentlePause = 15 * time.Millisecond
 	// resendAfter is how long chunks count as on their way. They are far more often slow than lost, and
 	// sending them again slows them further, so it doubles each time.
 	resendAfter = time.Second
@@ -129,10 +127,7 @@ func nextChunks(export statemachine.Export, count int) (chunks [][]byte, _ error
 func (h *Host) makeChunks(f *feed, s *snapshot, export statemachine.Export) {
 	var chunks [][]byte
 	var err error
-	count, gentle := min(1+len(s.chunks), chunksPerJob), f.stands() && h.now-f.readReplica.readAt < idleAfter
-	if gentle {
-		count = 1
-	}
+	count := min(1+len(s.chunks), chunksPerJob)
 	h.background(h.config.Scheduler.Go, func() { chunks, err = nextChunks(export, count) }, func() {
 		for _, chunk := range chunks {
 			h.addChunk(f, s, chunk, false)
@@ -140,7 +135,7 @@ func (h *Host) makeChunks(f *feed, s *snapshot, export statemachine.Export) {
 		loading := func(c *child) bool { return c.snapshot == s }
 		tooLarge := s.bytes > h.config.Tuning.MaxBytes/2
 		if err == nil && !tooLarge && slices.ContainsFunc(f.children, loading) {
-			h.continueExport(f, s, export, gentle)
+			h.makeChunks(f, s, export)
 			return
 		}
 		export.Close()
@@ -160,18 +155,6 @@ func (h *Host) makeChunks(f *feed, s *snapshot, export statemachine.Export) {
 			}
 		}
 		f.children = slices.DeleteFunc(f.children, loading)
-	})
-}
-
-func (h *Host) continueExport(f *feed, s *snapshot, export statemachine.Export, gentle bool) {
-	if !gentle {
-		h.makeChunks(f, s, export)
-		return
-	}
-	h.jobs++
-	h.config.Scheduler.After(gentlePause, func() {
-		h.jobs, h.now = h.jobs-1, h.config.Scheduler.Now()
-		h.makeChunks(f, s, export)
 	})
 }
 

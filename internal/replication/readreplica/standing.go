@@ -29,7 +29,7 @@ type Place interface {
 	Keeps(*topology.Range) bool
 	// HasRoom reports whether the node has memory and time for one more.
 	HasRoom() bool
-	// Feeders returns the nodes to follow a range through, best first. They follow it for this node's sake.
+	// Feeders returns the nodes to follow a range through, best first.
 	Feeders(*topology.Range) []topology.NodeID
 }
 

@@ -9,7 +9,6 @@ import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/wire"
 )
 
 const (
@@ -32,21 +31,12 @@ func (h *Host) handleSubscriber(f *feed, m *message) {
 	if f == nil && h.config.Replicas.LookupID(m.rangeID) != nil {
 		f = h.addReplicaFeed(m.rangeID)
 	}
-	if in := wire.NewReader(m.payload); f == nil && in.Len() > 0 {
-		wanted := topology.ReadRange(&in)
-		if in.Err() != nil {
-			return
-		}
-		if c := h.splitting(wanted); c != nil {
-			c.early = append(c.early, m)
-			return
-		}
-		h.follow(wanted, wish{reads: float64(m.demand.Reads), lasting: m.flag, forStanding: m.urgent})
-		f = h.feed(m.rangeID)
-	}
 	if f != nil && f.readReplica == nil && (m.kind == kindStandby || m.index == 0 && m.hops == 0) {
 		f.usedAt = h.now
 		f.noteSuitor(suitor{m.from, h.now + 2*askAgainAfter})
+		if m.urgent {
+			f.servedUntil = h.now + 2*standbyInterval
+		}
 	}
 	switch {
 	case f == nil && m.kind == kindSubscribe:
@@ -75,22 +65,22 @@ func (h *Host) subscribe(f *feed, m *message) {
 	case h.redirect(f, m):
 	case m.index != 0 && f.holds(entryID{m.index, m.term}):
 		h.send(m.from, message{kind: kindResume, rangeID: f.id, index: m.index, hops: f.depth()})
-		h.sendEntriesAfter(f, h.addChild(f, m.from), m.index)
+		h.sendEntriesAfter(f, h.addChild(f, m.from, m.urgent), m.index)
 	case m.urgent && m.index != 0 && m.demand.Reads == 0:
-		// After a partition, all of a node's standing copies would load at once. It loads idle ones again in turn.
+		// After a partition, all of a node's standing copies would load at once. It loads unread ones again in turn.
 		h.send(m.from, message{kind: kindDecline, rangeID: f.id})
 	case m.demand.Stamp != 0 && !m.flag:
 		// A read replica that is only late is not worth a snapshot.
 	case f.snapshot != nil && f.holds(f.snapshot.entry()):
-		h.offerSnapshot(f, h.addChild(f, m.from))
+		h.offerSnapshot(f, h.addChild(f, m.from, m.urgent))
 	default:
 		f.waiting = append(f.waiting, m)
 		h.export(f)
 	}
 }
 
-func (h *Host) addChild(f *feed, node topology.NodeID) *child {
-	c := &child{node: node, heardAt: h.now, readUntil: h.now + idleAfter}
+func (h *Host) addChild(f *feed, node topology.NodeID, stands bool) *child {
+	c := &child{node: node, heardAt: h.now, stands: stands}
 	f.children = append(f.children, c)
 	return c
 }
@@ -98,9 +88,9 @@ func (h *Host) addChild(f *feed, node topology.NodeID) *child {
 // inheritChildren gives a piece of a split the same tree as the range had. A read replica that is still
 // loading ignores the piece's entries, and asks for them again once it has applied the split.
 func (h *Host) inheritChildren(piece, whole *feed) {
-	piece.suitors = whole.suitors
+	piece.suitors, piece.servedUntil = whole.suitors, whole.servedUntil
 	for _, c := range whole.children {
-		h.addChild(piece, c.node)
+		h.addChild(piece, c.node, c.stands)
 	}
 }
 
@@ -120,18 +110,17 @@ func (h *Host) worthCopying(f *feed, m *message) bool {
 		return false
 	}
 	data := h.data(f)
-	if m.urgent || data == nil || f.readReplica != nil && !f.stands() {
+	if m.urgent || data == nil || f.readReplica != nil {
 		// A voter has agreed to the tree that this read replica is in.
-		return m.urgent || f.readReplica != nil && !f.stands()
+		return m.urgent || f.readReplica != nil
 	}
 	bytes, _ := h.config.Store.Size(data)
 	size := max(float64(bytes)/lineBytes, float64(h.config.Store.Sensors(data))/lineSensors, 1)
 	load := h.config.ReadLoad(f.id)
 	queued, profitable := h.config.Backlog() >= urgentBacklog, float64(m.demand.Reads) >= size*h.config.Tuning.ProfitableReads
-	if f.stands() {
-		// A hot spot's first second is its hardest. So its readers' copies come after that, and one by one.
-		loading := slices.ContainsFunc(f.children, func(c *child) bool { return c.snapshot != nil })
-		return m.flag && f.head.Ahead && !loading && (profitable || load >= hotLoad/2)
+	if h.now < f.servedUntil || slices.ContainsFunc(f.children, func(c *child) bool { return c.stands }) {
+		// Its servers carry a hot spot. Only a node that goes on reading very much gains from a copy of its own.
+		return m.flag && f.head.Ahead && profitable
 	}
 	hot := load >= hotLoad || load >= hotLoad/4 && queued
 	return (size <= 2 || m.flag) && (f.isCrowded(h.now) || f.head.Ahead && (hot || profitable))
@@ -185,10 +174,10 @@ func (h *Host) redirect(f *feed, m *message) bool {
 		others = votersExcept(f.head.Range, h.config.Node)
 	}
 	// A read replica that has no feeder is level with all others while the range is quiet.
-	if len(others) == 0 && len(f.children) >= h.fanOut(f, m) && m.hops < maxHops && f.isAheadOf(m) {
+	if len(others) == 0 && len(f.children) >= h.fanOut(m) && m.hops < maxHops && f.isAheadOf(m) {
 		for _, c := range f.children {
 			// So each zone's copies hang together, and the loss of another breaks few of their links.
-			if h.config.Distance(m.from, c.node) == 0 || len(f.children) >= h.fanOut(f, m)+farChildren {
+			if h.config.Distance(m.from, c.node) == 0 || len(f.children) >= h.fanOut(m)+farChildren {
 				others = append(others, c.node)
 			}
 		}
@@ -212,10 +201,10 @@ func (h *Host) nearest(readReplica topology.NodeID, nodes []topology.NodeID) []t
 	return slices.DeleteFunc(nodes, func(node topology.NodeID) bool { return h.config.Distance(readReplica, node) > least })
 }
 
-// fanOut allows more read replicas in a tree of standing copies, which do not all load at once.
-func (h *Host) fanOut(f *feed, subscription *message) int {
-	if f.stands() && subscription.hops == 0 || subscription.urgent {
-		return 3 * h.config.Tuning.FanOut
+// fanOut lets a voter feed all the servers of its zone, and half those of a voter that is lost. A level between would make them all late.
+func (h *Host) fanOut(subscription *message) int {
+	if subscription.urgent {
+		return 10 * h.config.Tuning.FanOut
 	}
 	return h.config.Tuning.FanOut
 }

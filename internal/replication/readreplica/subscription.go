@@ -12,6 +12,8 @@ import (
 const (
 	// reportInterval is how often a read replica tells its feeder of its readers.
 	reportInterval = 250 * time.Millisecond
+	// A copy counts as read until unreadAfter its last reader.
+	unreadAfter = time.Second
 	// standbyInterval is how often a read replica that a voter feeds reminds the other voters.
 	standbyInterval = time.Second
 	// askInterval paces what a read replica sends because it is behind, while entries come unasked.
@@ -28,7 +30,7 @@ const (
 	// each of whose attempts may cost a snapshot, from firstSearchPause.
 	minSearchPause   = 40 * time.Millisecond
 	firstSearchPause = 250 * time.Millisecond
-	// A node's own feeder first has to ask those above it, and is given feederPause for that.
+	// A server's own feeder is given feederPause to begin a snapshot.
 	feederPause = 200 * time.Millisecond
 	// A read replica that is only late takes a snapshot once it has had no entry for stalledAfter.
 	stalledAfter = 500 * time.Millisecond
@@ -65,14 +67,11 @@ type subscription struct {
 	// lateSince is when that stamp was first not closed, or 0.
 	lateSince                      time.Duration
 	reportedAt, standbyAt, entryAt time.Duration
-	// From fedSince to fedUntil the feeder knows of readers.
-	fedSince, fedUntil time.Duration
 }
 
 // follow subscribes to a range and returns its feed, or nil if the node has a copy of it or no room for one.
 func (h *Host) follow(described *topology.Range, why wish) *feed {
 	if f := h.feed(described.ID); f != nil && !f.started() && f.readReplica != nil {
-		why.forStanding = why.forStanding || f.readReplica.wish.forStanding
 		f.readReplica.wish = why
 	}
 	if h.config.Store.Err() != nil && h.jobs == 0 && !slices.ContainsFunc(h.feeds, func(f *feed) bool { return f.readReplica != nil }) {
@@ -80,7 +79,7 @@ func (h *Host) follow(described *topology.Range, why wish) *feed {
 	}
 	_, member := described.ReplicaOn(h.config.Node)
 	stands := h.keeps(described) && h.place.HasRoom()
-	if h.stopped || member || h.feed(described.ID) != nil || h.splitting(described) != nil || !h.hasRoom(stands) {
+	if h.stopped || member || h.feed(described.ID) != nil || h.isSplitting(described) || !h.hasRoom(stands) {
 		return nil
 	}
 	f := h.add(&feed{id: described.ID, readReplica: &readReplica{subscription: subscription{wanted: described, wish: why, stands: stands}}})
@@ -98,14 +97,12 @@ func (f *feed) described() *topology.Range {
 
 func (f *feed) stands() bool { return f.readReplica != nil && f.readReplica.stands }
 
-// splitting returns the copy that has been sent the split which makes a piece, and has yet to apply it, or nil.
-func (h *Host) splitting(piece *topology.Range) *readReplica {
-	for _, f := range h.feeds {
-		if c := f.readReplica; c != nil && f.started() && c.applied.Range.Span.Covers(piece.Span) && !f.head.Range.Span.Overlaps(piece.Span) {
-			return c
-		}
-	}
-	return nil
+// isSplitting reports whether a copy has been sent the split which makes a piece, and has yet to apply it.
+func (h *Host) isSplitting(piece *topology.Range) bool {
+	return slices.ContainsFunc(h.feeds, func(f *feed) bool {
+		c := f.readReplica
+		return c != nil && f.started() && c.applied.Range.Span.Covers(piece.Span) && !f.head.Range.Span.Overlaps(piece.Span)
+	})
 }
 
 // hasRoom leaves half of MaxBytes for the next snapshot. Standing copies have room of their own.
@@ -156,16 +153,13 @@ func (h *Host) search(f *feed) {
 func (h *Host) askCandidate(f *feed, node topology.NodeID, hops int) {
 	c := f.readReplica
 	m := message{kind: kindSubscribe, rangeID: f.id, hops: hops, node: c.former, index: f.head.Index, term: f.head.Term, number: uint64(f.head.Closed)}
-	m.urgent = c.stands || c.wish.forStanding
-	if h.now-max(c.readAt, c.readBelowAt) < idleAfter {
+	m.urgent = c.stands
+	if h.now-max(c.readAt, c.readBelowAt) < unreadAfter {
 		m.demand.Reads = 1
 	}
 	switch {
 	case !f.started():
 		m.number, m.flag, m.demand.Reads = spanDigest(c.wanted.Span), c.wish.lasting, uint64(c.wish.reads)
-		if hops == 0 && slices.Contains(h.feeders(c.wanted), node) && !votes(c.wanted, node) {
-			m.payload = c.wanted.Append(nil)
-		}
 	case c.feeder != 0:
 		m.node, m.demand.Stamp, m.flag = c.feeder, c.demand.Stamp, h.now-c.entryAt > stalledAfter
 	}
@@ -330,7 +324,7 @@ func (h *Host) addDemand(f *feed, demand replica.Demand) {
 	if c.demand = c.demand.Add(demand); unasked || demand.Reads > 0 {
 		c.readBelowAt = h.now
 	}
-	if unasked && (!f.head.Ahead || h.now >= c.fedUntil || h.now-max(c.entryAt, c.reportedAt) >= askInterval) {
+	if unasked && (!f.head.Ahead || h.now-max(c.entryAt, c.reportedAt) >= askInterval) {
 		h.report(f, false)
 	}
 	h.checkLate(f)
@@ -338,14 +332,7 @@ func (h *Host) addDemand(f *feed, demand replica.Demand) {
 
 func (h *Host) report(f *feed, gap bool) {
 	c := f.readReplica
-	report := message{kind: kindReport, index: f.head.Index, number: uint64(f.head.Closed), flag: gap, demand: c.demand}
-	h.tellFeeder(f, report)
-	if report.tellsOfReaders() {
-		if h.now >= c.fedUntil {
-			c.fedSince = h.now
-		}
-		c.fedUntil = h.now + idleAfter - reportInterval
-	}
+	h.tellFeeder(f, message{kind: kindReport, index: f.head.Index, number: uint64(f.head.Closed), flag: gap, demand: c.demand})
 	if c.demand.Reads >= hotReport {
 		c.rehomeAt = max(c.rehomeAt, h.now+2*reportInterval)
 	}
@@ -359,9 +346,7 @@ func (h *Host) checkLate(f *feed) {
 	if c.demand.Stamp <= f.head.Closed || c.load != nil {
 		return
 	}
-	if c.lateSince == 0 {
-		c.lateSince = max(h.now, c.fedSince+wakeTime-lateAfter)
-	}
+	c.lateSince = cmp.Or(c.lateSince, h.now)
 	if h.now-c.switchedAt > calmFor {
 		c.switches = 0
 	}
@@ -401,7 +386,7 @@ func (h *Host) tickSubscription(f *feed) {
 	if c.depth == 1 && h.now >= c.standbyAt {
 		c.standbyAt = (h.now + standbyInterval).Truncate(standbyInterval)
 		for _, voter := range votersExcept(f.head.Range, c.feeder) {
-			h.send(voter, message{kind: kindStandby, rangeID: f.id})
+			h.send(voter, message{kind: kindStandby, rangeID: f.id, urgent: c.stands})
 		}
 	}
 }

@@ -65,7 +65,7 @@ func (w *Watch) list() []watched {
 		}
 		entry, found := w.asker.config.View.Directory.Lookup(device)
 		if !found || w.asker.config.View.Forwards() {
-			// A node with hubs keeps no directory up to date.
+			// A node with servers keeps no directory up to date.
 			if unlocated++; unlocated > maxUnlocated {
 				break
 			}

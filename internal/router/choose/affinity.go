@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/replication/replica"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -40,14 +41,25 @@ func (h *historyHeat) add(now time.Duration) float64 {
 	return elapsed * elapsed * elapsed
 }
 
+// follows counts a read, and reports whether the one before it was less than gap ago.
+func (h *historyHeat) follows(now, gap time.Duration) bool {
+	return time.Duration(h.emptyAt.Swap(int64(now+gap))) > now
+}
+
 // historyHolder returns the node at which the read should meet others, or 0 if it is to go the usual way.
-func (d *direct) historyHolder(r *Read, hasCopy bool) topology.NodeID {
+func (d *direct) historyHolder(r *Read, local *replica.Local) topology.NodeID {
 	entry := r.Plan.Next.Entry
-	if !r.readsWideHistory() || entry.Range == nil || hasCopy && d.oneOfMany(r) {
+	if !r.readsWideHistory() || entry.Range == nil {
 		return 0
 	}
 	const draws = 1 << 16
-	if float64(d.Random()%draws) < draws*d.Range(entry.Range).historyReads.add(r.Now) {
+	switch heat := &d.Range(entry.Range).historyReads; {
+	case d.stands(local):
+		// All the range's servers together may send what one node may.
+		if heat.follows(r.Now, historyGap*time.Duration(d.servers.Load().routes.Crowd)) {
+			return 0
+		}
+	case local != nil && d.oneOfMany(r), float64(d.Random()%draws) < draws*heat.add(r.Now):
 		return 0
 	}
 	// Months of history take another replica longer still to warm.

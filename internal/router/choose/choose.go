@@ -1,7 +1,7 @@
 // Package choose decides which node to ask. It holds all the policy of routing, and none of its mechanism.
 //
 // A View is what one node knows of the cluster. It gives each read or write a Chooser: direct.go asks replicas and
-// their copies, and hubs.go leaves that to other nodes. Package roles works out which nodes have which part.
+// their copies, and servers.go leaves that to other nodes. Package roles works out which nodes have which part.
 //
 // Invariants:
 //   - No answer depends on a choice. A poor one costs time, since package gather checks what comes back.
@@ -106,8 +106,6 @@ type Read struct {
 	// heldSince is when it was first held back, or 0.
 	heldSince time.Duration
 	askedCopy bool
-	// counted is the last range whose heat has this read.
-	counted topology.RangeID
 }
 
 // Errand is something that a choice needs done. It never delays the request.

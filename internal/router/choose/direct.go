@@ -27,7 +27,7 @@ const (
 	leaveAbove = 20 * time.Millisecond
 	// usualClosing is how long a read is expected to wait for a stamp that is not closed yet.
 	usualClosing = 6 * time.Millisecond
-	// maxRelayDepth bounds the height of the tree of relays, a hub included.
+	// maxRelayDepth bounds the height of the tree of relays, a server included.
 	maxRelayDepth = 4
 )
 
@@ -56,10 +56,15 @@ func (d *direct) Cut(r *Read, spans []keys.Span) {
 		return
 	}
 	if plan.last, plan.Ranges = entry.Range, plan.Ranges+1; first && entry.Range != nil {
-		if d.noteRead(r, entry.Range); d.Copies.Lookup(piece.Span.Start) == nil {
+		if d.Copies.Lookup(piece.Span.Start) == nil && d.wantsCopy(r, piece.Span.Start) {
 			r.add(Errand{Kind: WantCopy, Range: entry.Range})
 		}
 	}
+}
+
+// wantsCopy is false for another node's read of a key whose servers have theirs. A hot spot's first second is their hardest.
+func (d *direct) wantsCopy(r *Read, key keys.Key) bool {
+	return !r.Forwarded || len(d.holders(key)) == 0
 }
 
 // cutLocally comes to what Pick would, in one search for each span and none for each range.
@@ -73,11 +78,10 @@ func (d *direct) cutLocally(r *Read, spans []keys.Span) bool {
 		whole, reached := protocol.Piece{Span: span}, span.Start
 		plan.locals = d.Copies.Overlapping(span, plan.locals[:0])
 		for _, local := range plan.locals {
-			if local.Range.Span.Start > reached || !r.isClosedAt(local) || d.leavesIdle(r, local) {
+			if local.Range.Span.Start > reached || !r.isClosedAt(local) {
 				break
 			}
 			if local != previous {
-				d.noteRead(r, local.Range)
 				ranges++
 			}
 			previous, reached, whole.Generation = local, local.Range.Span.End, max(whole.Generation, local.Range.Generation)
@@ -106,10 +110,8 @@ func (d *direct) Pick(r *Read) Choice {
 			choice.Node = d.Node
 		}
 		choice.Ready = r.isClosedAt(local)
-	} else if choice.Node = d.historyHolder(r, local != nil); choice.Node != 0 {
+	} else if choice.Node = d.historyHolder(r, local); choice.Node != 0 {
 		choice.Ready = r.isClosedAt(local)
-	} else if described != nil && d.leavesIdle(r, local) {
-		choice = d.nearest(r, nil)
 	} else {
 		choice = d.nearest(r, local)
 	}
@@ -124,14 +126,15 @@ func (d *direct) Pick(r *Read) Choice {
 	return choice
 }
 
-// nearest picks the local copy, unless that is nil, has a long queue or has been outrun. Next come a standing copy, and the
+// nearest picks the local copy, unless that is nil, has a long queue or has been outrun. Next come a server's copy, and the
 // cheapest replica. A heavy read spreads over all the replicas instead, unless the node has a read replica of the range.
 func (d *direct) nearest(r *Read, local *replica.Local) (choice Choice) {
 	self, known, backlog := d.Node, r.Plan.Next.Entry.Range != nil, d.Backlog()
 	spread, limit := r.Query.Heavy && !r.Query.Ordered, time.Duration(math.MaxInt64)
 	if local != nil {
 		_, isMember := local.Range.ReplicaOn(self)
-		spread, choice.Ready = spread && known && (isMember || d.sparesCopy(r, local)), r.isClosedAt(local)
+		// A server may have most of the fleet, which all its voters together scan far sooner.
+		spread, choice.Ready = spread && known && (isMember || r.Plan.Ranges > 1 && d.stands(local)), r.isClosedAt(local)
 		if !choice.Ready && local.Lagging() {
 			if d.cheapest(r, &choice, self, spread, limit); choice.Node != 0 {
 				return choice
@@ -149,7 +152,7 @@ func (d *direct) nearest(r *Read, local *replica.Local) (choice Choice) {
 		}
 	}
 	if choice.Node == 0 {
-		if choice.Node = d.standingHolder(r); choice.Node != 0 {
+		if choice.Node = d.holder(r); choice.Node != 0 {
 			return Choice{Node: choice.Node, Full: choice.Full}
 		}
 	}
@@ -176,8 +179,8 @@ func (d *direct) cheapest(r *Read, choice *Choice, except topology.NodeID, sprea
 		// Chance spreads a hot range's reads over the nodes that are about as quick.
 		cost := seen.Cost(r.Now, work)
 		cost += time.Duration(d.Random() % uint64(cost))
-		// Where hubs are many, a new hot spot's first reads would all meet at the leader.
-		if onDemand && member.Node == entry.Leader() && d.currentStanding() == nil {
+		// Where servers are many, a new hot spot's first reads would all meet at the leader.
+		if onDemand && member.Node == entry.Leader() && d.servers.Load().routes.Holders == nil {
 			cost /= leaderDiscount
 		}
 		if share := r.Plan.Find(member.Node, r.Plan.Next.Lane); share != nil && spread {
@@ -200,9 +203,9 @@ func (d *direct) cheapest(r *Read, choice *Choice, except topology.NodeID, sprea
 // node does about a late range, a hundred others do at the same moment.
 func (d *direct) oneOfMany(r *Read) bool { return r.Forwarded || d.Large.Load() }
 
-// staysOn reports whether local is a read replica that is not left merely for being late. All hubs
-// would otherwise turn to the voters together. A quiet node hedges to another hub instead. A copy that
-// is far behind has been cut off, and most likely the other hubs of its zone with it.
+// staysOn reports whether local is a read replica that is not left merely for being late. All servers
+// would otherwise turn to the voters together. A quiet node hedges to another server instead. A copy that
+// is far behind has been cut off, and most likely the other servers of its zone with it.
 func (d *direct) staysOn(r *Read, local *replica.Local) bool {
 	if local == nil || !d.oneOfMany(r) || local.Data != nil && local.Closed()+clock.Ticks(maxHold) < r.Query.Stamp {
 		return false

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/values/topology"
 )
 
@@ -17,9 +16,8 @@ type RangeNote struct {
 	// ProvenAt is when the range last showed a majority to a write or a check, and OutageAt when it was last found without.
 	ProvenAt, OutageAt atomic.Int64
 
-	// Each of Standing.Holders is not asked before its lackingUntil.
-	lackingUntil  [len(backend.Holders{})]atomic.Int64
-	heat          heat
+	// Each of its holders is not asked before its lackingUntil.
+	lackingUntil  [usualServers]atomic.Int64
 	votersAskedAt atomic.Int64
 	// onDemand means that the last read had to wait for the range to close its stamp.
 	onDemand     atomic.Bool
@@ -59,9 +57,9 @@ const (
 	maxHold = time.Second
 )
 
-// pacer keeps a hub from burying a range that is late. When a range becomes hot, every hub turns
+// pacer keeps a server from burying a range that is late. When a range becomes hot, every server turns
 // to its voters at once, and their packets alone would keep those from closing stamps or feeding
-// read replicas. So the reads wait at the hub, for the range or for the hub's own copy.
+// read replicas. So the reads wait at the server, for the range or for the server's own copy.
 type pacer struct {
 	mutex sync.Mutex
 	// owedSince is when the first read since the last quick answer was sent, or 0.
@@ -90,11 +88,4 @@ func (p *pacer) answeredQuickly() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.owedSince, p.credit = 0, min(p.credit+2, maxCredit)
-}
-
-// isOwed reports whether a read that was just sent has had no quick answer.
-func (p *pacer) isOwed(now time.Duration) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.owedSince != 0 && now-p.sentAt < 2*lateGap
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/directory"
 	"shoal/internal/router/peers"
@@ -24,8 +23,8 @@ import (
 //
 //	range at=a voters=(2,3,4) [leader=2]      the directory learns of a range, and a voter has its replica
 //	copy at=a [behind]                        the node's copy has closed the stamp of reads, or has not
-//	node [backlog=D] [zone=(2,3)] [hubs=(2,3)] [large] [pinned]
-//	standing holders=(5,6,7) [keeps]
+//	node [backlog=D] [zone=(2,3)] [large] [pinned]
+//	routes [servers=(2,3)] [holders=(5,6,7)] [keeps] [from=c later=(7,8)]   the keys from c have the later servers
 //	peer id=(2,3) [heard] [delay=D] [echo=D] [avoided] [suspected] [probed] [full] [lacks=a] [waited=a]
 //	refuse id=2 at=a [absent=stranded|none] [code=58000]
 //	sleep for=D
@@ -51,13 +50,12 @@ func TestScripts(t *testing.T) {
 
 const readStamp = 10
 
-// scene implements Copies and Standing.
+// scene implements Copies.
 type scene struct {
 	*View
-	now, backlog    time.Duration
-	copies          map[keys.Key]*replica.Local
-	holders         backend.Holders
-	keeps, isPinned bool
+	now, backlog time.Duration
+	copies       map[keys.Key]*replica.Local
+	isPinned     bool
 
 	t   *testing.T
 	d   *datadriven.TestData
@@ -74,10 +72,6 @@ func (s *scene) Overlapping(span keys.Span, dst []*replica.Local) []*replica.Loc
 	}
 	return dst
 }
-
-func (s *scene) Holders(*topology.Range) backend.Holders { return s.holders }
-func (s *scene) Keeps(*topology.Range) bool              { return s.keeps }
-func (s *scene) HotGap() time.Duration                   { return 100 * time.Millisecond }
 
 func rangeAt(start keys.Key) keys.Span {
 	return keys.Span{Start: start, End: keys.Key(rune(start[0] + 1))}
@@ -121,12 +115,9 @@ func (s *scene) run() {
 		if zone := s.nodes("zone"); zone != nil {
 			s.Near = func(node topology.NodeID) bool { return slices.Contains(zone, node) }
 		}
-		if s.Large.Store(has("large")); s.UseHubs(s.nodes("hubs")) != nil {
-			fmt.Fprintln(&s.out, "links", s.UseHubs(s.nodes("hubs")))
-		}
-	case "standing":
-		s.holders, s.keeps = backend.Holders(s.nodes("holders")), has("keeps")
-		s.UseStanding(s)
+		s.Large.Store(has("large"))
+	case "routes":
+		s.route()
 	case "peer":
 		for _, node := range s.nodes("id") {
 			s.see(node)
@@ -156,6 +147,21 @@ func (s *scene) run() {
 			fmt.Fprintln(&s.out, "errand:", map[ErrandKind]string{WantCopy: "want", NeedCopy: "need"}[errand.Kind], "a copy of", string(errand.Range.Span.Start))
 		}
 	}
+}
+
+func (s *scene) route() {
+	keeps := s.d.HasArg("keeps")
+	routes := Routes{Keeps: func(int) bool { return keeps }, Crowd: 10}
+	if s.d.HasArg("servers") {
+		routes.Servers = [][]topology.NodeID{s.nodes("servers")}
+	}
+	if s.d.HasArg("holders") {
+		routes.Holders = [][]topology.NodeID{s.nodes("holders")}
+	}
+	if s.d.HasArg("from") {
+		routes.Shares, routes.Servers = topology.Shares{{Start: s.key("from"), Nth: 1}}, append(routes.Servers, s.nodes("later"))
+	}
+	fmt.Fprintln(&s.out, "links", s.UseRoutes(routes))
 }
 
 func (s *scene) copy() {

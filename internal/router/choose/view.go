@@ -1,7 +1,6 @@
 package choose
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -39,53 +38,56 @@ type Copies interface {
 // View is what one node knows of the cluster.
 type View struct {
 	Config
-	// Large says that the cluster is large enough to have hubs, even if this node uses none.
+	// Large says that the cluster is large enough to have servers, even if this node uses none.
 	Large atomic.Bool
 	// OutageAt is when any range was last found to lack a majority.
 	OutageAt atomic.Int64
 	// MetaFailingSince is when the first of the refreshes began that have found no meta range, or 0.
 	MetaFailingSince atomic.Int64
-	// Own counts the node's own reads and writes, of which Forwarded went to a hub. Routed counts
-	// those that it took to replicas, for itself or for others, and RoutedReads the reads among those.
-	Own, Forwarded, Routed, RoutedReads atomic.Uint64
+	// Own counts the node's own reads and writes, of which Forwarded went to a server. Routed counts
+	// those that it took to replicas, for itself or for others.
+	Own, Forwarded, Routed atomic.Uint64
 
 	direct, pinned direct
-	// hubs is nil while the node has none.
-	hubs     atomic.Pointer[hubs]
-	standing atomic.Pointer[Standing]
-	ranges   [1024]RangeNote
-	work     [512]UsualWork
+	// servers is never nil, though its routes may be empty.
+	servers atomic.Pointer[servers]
+	ranges  [1024]RangeNote
+	work    [512]UsualWork
 }
 
 // New returns the View of a node that takes its requests to the replicas itself.
 func New(config Config) *View {
 	v := &View{Config: config}
 	v.direct, v.pinned = direct{View: v}, direct{View: v, pinned: true}
+	v.servers.Store(&servers{View: v})
 	return v
 }
 
-// UseHubs makes the node hand its own requests to the given nodes, best first, or to none. It returns those whose links should be open.
-func (v *View) UseHubs(order []topology.NodeID) (links []topology.NodeID) {
-	if v.Peers.Budget.Frugal.Store(len(order) > 0); len(order) == 0 {
-		v.hubs.Store(nil)
-		return nil
+// UseRoutes replaces the node's routes. It returns the servers whose links should be open.
+func (v *View) UseRoutes(routes Routes) (links []topology.NodeID) {
+	v.Peers.Budget.Frugal.Store(routes.Servers != nil)
+	v.servers.Store(&servers{v, routes})
+	used := routes.Servers
+	if used == nil {
+		used = routes.Holders
 	}
-	v.hubs.Store(&hubs{v, slices.Clone(order)})
-	for up := 0; up < usualHubs && len(links) < len(order); links = order[:len(links)+1] {
-		if !v.Peers.Of(order[len(links)]).Suspected {
-			up++
+	for _, order := range used {
+		for i, up := 0, 0; up < usualServers && i < len(order); i++ {
+			if links = append(links, order[i]); !v.Peers.Of(order[i]).Suspected {
+				up++
+			}
 		}
 	}
 	return links
 }
 
-// Forwards reports whether the node has hubs.
-func (v *View) Forwards() bool { return v.hubs.Load() != nil }
+// Forwards reports whether the node hands its requests to servers.
+func (v *View) Forwards() bool { return v.servers.Load().routes.Servers != nil }
 
 // ForWrite returns the Chooser of one write, and counts it.
 func (v *View) ForWrite(forwarded bool) Chooser {
-	if hubs := v.take(forwarded, true); hubs != nil {
-		return hubs
+	if servers := v.take(forwarded, true); servers != nil {
+		return servers
 	}
 	return &v.direct
 }
@@ -93,22 +95,22 @@ func (v *View) ForWrite(forwarded bool) Chooser {
 // ForRead returns the Chooser of one read, and counts it.
 func (v *View) ForRead(forwarded bool) Chooser {
 	pinned := !forwarded && v.OwnReplicas != nil && v.OwnReplicas()
-	if hubs := v.take(forwarded, !pinned); hubs != nil {
-		return hubs
+	if servers := v.take(forwarded, !pinned); servers != nil {
+		return servers
 	}
-	if v.RoutedReads.Add(1); pinned {
+	if pinned {
 		return &v.pinned
 	}
 	return &v.direct
 }
 
-// take counts a request, and returns its hubs or nil. Another node's request never has any, so none makes a loop.
-func (v *View) take(forwarded, mayLeave bool) *hubs {
+// take counts a request, and returns its servers or nil. Another node's request never has any, so none makes a loop.
+func (v *View) take(forwarded, mayLeave bool) *servers {
 	if !forwarded {
 		v.Own.Add(1)
-		if hubs := v.hubs.Load(); hubs != nil && mayLeave {
+		if servers := v.servers.Load(); servers.routes.Servers != nil && mayLeave {
 			v.Forwarded.Add(1)
-			return hubs
+			return servers
 		}
 	}
 	v.Routed.Add(1)
@@ -125,7 +127,7 @@ func (v *View) Locate(r *Request, span keys.Span) (protocol.Piece, directory.Ent
 	if entry.Span.Start > span.Start {
 		span.End = min(span.End, entry.Span.Start)
 	}
-	// A node with hubs learns from them, so that the meta range is asked by few.
+	// A node with servers learns from them, so that the meta range is asked by few.
 	if !v.Forwards() {
 		r.add(Errand{Kind: Refresh, Span: span})
 	}

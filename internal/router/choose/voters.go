@@ -150,7 +150,7 @@ type absentees struct {
 // absence is what a node has kept saying from since until last.
 type absence struct {
 	kind protocol.Absence
-	// of is the description by which the node was asked, or nil for a hub. It is no evidence about
+	// of is the description by which the node was asked, or nil for a server. It is no evidence about
 	// another: a node that had no replica yet may be a sound voter of the next.
 	of          *topology.Range
 	since, last time.Duration

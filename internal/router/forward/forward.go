@@ -1,7 +1,7 @@
 // Package forward passes another node's request on to the replicas, and makes one reply of theirs.
 //
-// It is the only kind of hop. A node does not know why it was asked: as a hub, for one run of a wide read, or
-// because the asker cannot reach a leader. Its own Chooser is never that of hubs, and a read counts its hops, so no
+// It is the only kind of hop. A node does not know why it was asked: as a server, for one run of a wide read, or
+// because the asker cannot reach a leader. Its own Chooser is never that of servers, and a read counts its hops, so no
 // request makes a loop. Any goroutine may call a Forwarder.
 package forward
 

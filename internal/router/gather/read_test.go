@@ -23,7 +23,7 @@ func newGatherer() *Gatherer {
 // readThroughHubs begins a read that counts its results.
 func readThroughHubs(guess *backend.Snapshot, spans []keys.Span, consumed *int) *readJob {
 	g, j := newGatherer(), new(readJob)
-	g.view.UseHubs(hubs)
+	g.view.UseRoutes(choose.Routes{Servers: [][]topology.NodeID{hubs}})
 	j.begin(g, g.view.ForRead(false), &Read{Snapshot: guess, Spans: spans, Part: func(protocol.Part) error { *consumed++; return nil }})
 	return j
 }

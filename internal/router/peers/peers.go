@@ -98,6 +98,15 @@ func (p Peer) Cost(now, work time.Duration) time.Duration {
 	return time.Duration(float64(waiting) * math.Exp(busyAversion*p.busyAt(now)))
 }
 
+// UsualCost is Cost for a node that may be asked seldom. What is known of it fades to the usual delay, and not to none.
+func (t *Table) UsualCost(p Peer, now time.Duration) time.Duration {
+	t.mutex.Lock()
+	usual := t.usualDelay
+	t.mutex.Unlock()
+	p.delay, p.sampled = usual+(p.delay-usual)>>p.halfLives(now), now
+	return p.Cost(now, 0)
+}
+
 // FarCost is what slow answers to probes add to the cost of a request that is not timed.
 func (p Peer) FarCost() time.Duration { return avoidedFactor * p.farness }
 

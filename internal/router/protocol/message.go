@@ -287,7 +287,7 @@ type WriteRequest struct {
 	Hold time.Duration
 	// Count is the number of readings or rows in the command.
 	Count int
-	// Relay asks a hub to find the leader. The others then describe the client's request,
+	// Relay asks a server to find the leader. The others then describe the client's request,
 	// as gather.Write does.
 	Relay, Long, Large, Bulk bool
 	Age                      time.Duration
@@ -332,9 +332,9 @@ type WriteReply struct {
 	Hints  []Hint
 	Stamp  topology.Stamp
 	Result []byte
-	// Doubtful means that a hub has sent a copy of the command whose outcome it does not know.
+	// Doubtful means that a server has sent a copy of the command whose outcome it does not know.
 	Doubtful bool
-	// Visible means that a hub has seen the clock reach Stamp. The catalog of that stamp is no newer than Version.
+	// Visible means that a server has seen the clock reach Stamp. The catalog of that stamp is no newer than Version.
 	Visible bool
 	Version uint64
 	Absence Absence

@@ -57,7 +57,7 @@ type Config struct {
 	// Machine is the host name by default.
 	Machine, Zone string
 	TLS           TLSMode
-	// PassClients has the node pass the connections that it accepts to its hub, if that is on the same host.
+	// PassClients has the node pass the connections that it accepts to its server, if that is on the same host.
 	PassClients bool
 	// AnchorDir holds a note of how far the log went, and should not be rolled back with Dir. On the
 	// real disk the node finds a place if it is empty.
@@ -88,7 +88,7 @@ type Config struct {
 	FoundAt version.Cluster
 	// Unmigrated has the node stand for an earlier release in tests. It is as in storage.Options, and starts no migration.
 	Unmigrated bool
-	// StandingCopies has the hubs of a large cluster keep those while reads are many. StandingShares,
+	// StandingCopies has the servers of a large cluster keep those while reads are many. StandingShares,
 	// unless it is 0, has them keep so many shares in any case.
 	StandingCopies bool
 	StandingShares int

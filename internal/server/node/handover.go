@@ -15,23 +15,23 @@ type clientPorts struct {
 	around func(http.Handler) http.Handler
 }
 
-func (n *Node) openClientPorts(hubs *hubChooser) (clientPorts, error) {
+func (n *Node) openClientPorts(role *roleKeeper) (clientPorts, error) {
 	if !n.config.PassClients {
 		return clientPorts{sql: n.sqlPort.open(), http: n.httpPort.open()}, nil
 	}
-	sql, sqlErr := n.passToHub(hubs, "sql", n.sqlPort, nil)
-	web, webErr := n.passToHub(hubs, "http", n.httpPort, handover.IsWrite)
+	sql, sqlErr := n.passToServer(role, "sql", n.sqlPort, nil)
+	web, webErr := n.passToServer(role, "http", n.httpPort, handover.IsWrite)
 	return clientPorts{sql, web, web.Handler}, errors.Join(sqlErr, webErr)
 }
 
-// passToHub names ports by their nodes' peer addresses, which a cloned cluster does not share. Those that differ in TLS never meet.
-func (n *Node) passToHub(hubs *hubChooser, kind string, p *port, passes func([]byte) bool) (*handover.Listener, error) {
+// passToServer names ports by their nodes' peer addresses, which a cloned cluster does not share. Those that differ in TLS never meet.
+func (n *Node) passToServer(role *roleKeeper, kind string, p *port, passes func([]byte) bool) (*handover.Listener, error) {
 	if p.secured(n.config.TLS, n.keys.ServerTLS()) != nil {
 		kind += "+tls"
 	}
 	listener, err := handover.Listen(p.open(), handover.Config{Name: kind + "/" + n.peerPort.advertised, Passes: passes, HasRoom: p.lobby.HasSeats, Taker: func() string {
-		if hub, known := n.meta.View().Node(hubs.firstHub()); known {
-			return kind + "/" + hub.PeerAddress
+		if server, known := n.meta.View().Node(role.homeServer()); known {
+			return kind + "/" + server.PeerAddress
 		}
 		return ""
 	}})

@@ -35,6 +35,7 @@ func (n *Node) registerJobs() *upkeep.Runner {
 	jobs.Register(sweep.Abandoned(n.ID(), n.host, n.router))
 	jobs.Register(sweep.Verdicts(n.meta, n.metaStore, n.router))
 	jobs.Register(holds.Job())
+	jobs.Register(n.dealRoles())
 	jobs.Register(n.newReaper().Job())
 	jobs.Register(segments.FollowArchiveSetting(n.meta))
 	n.registerFeedJobs(jobs)

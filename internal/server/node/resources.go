@@ -66,7 +66,7 @@ func (n *Node) sessionPeers() *activity.Peers {
 func (n *Node) fill() (float64, backend.Room) {
 	held := n.config.memory.Usage()
 	// Copies go once memory is short.
-	copied, _ := n.copied()
+	copied := n.copied()
 	held.Data = max(held.Data-copied, 0)
 	fill, room := held.Fill(), backend.Room{Measured: true, Bytes: math.MaxInt64, Sensors: math.MaxInt64}
 	if held.Limit > 0 {

@@ -3,9 +3,6 @@ package node
 import (
 	"context"
 
-	"shoal/internal/contract/backend"
-	"shoal/internal/control/balance/policy"
-	"shoal/internal/control/meta"
 	"shoal/internal/router/choose/roles"
 	"shoal/internal/storage"
 	"shoal/internal/system/wait"
@@ -17,8 +14,6 @@ import (
 type standingPlace struct {
 	roles.Place
 	node *Node
-	// Its cells are those of view.
-	view *meta.View
 }
 
 func (p *standingPlace) Ranges() (ranges []*topology.Range) {
@@ -38,61 +33,51 @@ func (p *standingPlace) HasRoom() bool {
 }
 
 func (n *Node) memoryForCopies() roles.Memory {
-	m := roles.Memory{Share: n.config.memory.Share, Data: n.config.memory.Usage().Data, Sensors: n.balancer.Load().Sensors}
-	m.CopiedBytes, m.CopiedSensors = n.copied()
-	return m
+	return roles.Memory{Share: n.config.memory.Share, Data: n.config.memory.Usage().Data, Copied: n.copied()}
 }
 
-// copied sums up the node's copies.
-func (n *Node) copied() (bytes, sensors int64) {
+// copied sums up the bytes of the node's copies.
+func (n *Node) copied() (bytes int64) {
 	for _, local := range n.readReplicas.Copies() {
-		data := local.Data.(*storage.Range)
-		bytes, sensors = bytes+data.RecentBytes(), sensors+data.Size().Sensors
+		bytes += local.Data.(*storage.Range).RecentBytes()
 	}
-	return bytes, sensors
+	return bytes
 }
 
-// useStanding does not wake the read replicas of a node that has no part in any standing copies.
-func (n *Node) useStanding(shares *roles.Standing, view *meta.View, live []topology.NodeID) {
-	old := n.standing.Load()
-	if shares == nil {
-		if n.standing.Store(nil); old != nil {
-			n.router.UseStanding(nil)
+func (p *standingPlace) progress() (progress roles.Progress) {
+	for _, r := range p.Ranges() {
+		if !p.Keeps(r) {
+			continue
+		}
+		progress.Kept++
+		if local := p.node.readReplicas.Lookup(r.Span.Start); local != nil && local.Data != nil {
+			progress.Loaded++
+		}
+	}
+	return progress
+}
+
+// useShare returns nil, and does not wake the read replicas, on a node that has none.
+func (n *Node) useShare(plan roles.Plan, live []topology.NodeID) *standingPlace {
+	if plan.Own.Of == 0 {
+		if n.standing.Swap(nil) != nil {
 			n.readReplicas.UsePlace(nil)
 		}
-		return
+		return nil
 	}
-	place := &standingPlace{roles.Place{Shares: shares, Self: n.ID(), Live: live, Distance: n.distance}, n, view}
-	if old != nil && old.view == view {
-		place.Cell = old.Cell
-	} else {
-		cells := cellsOrNodes(n.nodes())
-		place.Cell = func(r *topology.Range) int { return int(policy.MainCell(r, cells)) }
-	}
+	place := &standingPlace{roles.Place{Self: n.ID(), Shares: plan.Shares, Own: plan.Own, Live: live, Distance: n.distance}, n}
 	for _, local := range n.readReplicas.Copies() {
 		n.directory.Learn(local.Range, 0)
 	}
 	n.standing.Store(place)
-	n.router.UseStanding(place)
 	n.readReplicas.UsePlace(place)
-}
-
-// cellsOrNodes counts each node as a cell in a cluster that has none.
-func cellsOrNodes(nodes []backend.NodeStatus) map[topology.NodeID]policy.Cell {
-	cells := policy.AssignCells(nodes)
-	if cells == nil {
-		cells = map[topology.NodeID]policy.Cell{}
-		for i := range nodes {
-			cells[nodes[i].ID] = policy.Cell(i)
-		}
-	}
-	return cells
+	return place
 }
 
 // listRanges keeps the directory of a node with standing copies whole.
 func (n *Node) listRanges(ctx context.Context) {
-	for pause := hubInterval; wait.Tick(ctx, pause); {
-		pause = hubInterval
+	for pause := planInterval; wait.Tick(ctx, pause); {
+		pause = planInterval
 		if place := n.standing.Load(); place != nil {
 			_ = n.directory.Refresh(ctx, keys.Span{Start: keys.Min, End: keys.Max}) // The copies stay as they are.
 			pause = place.ListPause(len(place.Ranges()))

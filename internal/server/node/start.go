@@ -87,7 +87,7 @@ func (n *Node) start(ctx context.Context) error {
 	recovery.ServeVouching(n.transport, n.host, n.meta, n.lives)
 	n.migration = migrate.New(migrate.Config{Transport: n.transport, Meta: n.meta, Host: n.host, Rows: n.engine, Wait: n.describeWait, Log: n.log, Skip: n.config.Unmigrated})
 	recovery.ServeSweeps(n.transport, n.router, n.copies)
-	hubs := n.newHubChooser()
+	role := n.newRoleKeeper()
 	if n.identity.Founding {
 		if err := n.found(ctx); err != nil {
 			return err
@@ -99,8 +99,8 @@ func (n *Node) start(ctx context.Context) error {
 		return err
 	}
 	n.background(n.healthy, n.migration.Run)
-	n.startUpkeep(isNew, hubs)
-	if err := n.startServers(hubs); err != nil {
+	n.startUpkeep(isNew, role)
+	if err := n.startServers(role); err != nil {
 		return err
 	}
 	n.log.Info("started", "cluster", n.identity.Cluster, "peer", n.peerPort.advertised, "sql", n.sqlPort.advertised, "http", n.httpPort.advertised)
@@ -285,7 +285,7 @@ func (n *Node) startRouting(meter *rangeload.Meter) {
 // prefetch begins a snapshot for a batch of statements.
 func (n *Node) prefetch(ready func()) backend.SnapshotFunc {
 	if n.router.Forwards() {
-		// A query's hub reads the clock for it.
+		// A query's server reads the clock for it.
 		ready()
 		return nil
 	}
@@ -313,8 +313,8 @@ func (n *Node) startEngine() {
 	})
 }
 
-func (n *Node) startServers(hubs *hubChooser) error {
-	ports, err := n.openClientPorts(hubs)
+func (n *Node) startServers(role *roleKeeper) error {
+	ports, err := n.openClientPorts(role)
 	if err != nil {
 		return err
 	}

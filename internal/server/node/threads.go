@@ -16,7 +16,7 @@ const (
 	probedMillis = 100
 )
 
-// tuneThreads runs a node on as few threads as keep its queues short. One that only hands light traffic to its hubs
+// tuneThreads runs a node on as few threads as keep its queues short. One that only hands light traffic to its servers
 // syncs nothing, and needs no second thread.
 func (n *Node) tuneThreads(ctx context.Context) {
 	defer cpu.LimitThreads(0)

@@ -24,14 +24,14 @@ const (
 	distanceInterval = 10 * time.Second
 )
 
-func (n *Node) startUpkeep(isNew bool, hubs *hubChooser) {
-	n.background(context.Background(), n.meta.Run, n.followView, hubs.run, n.listRanges)
+func (n *Node) startUpkeep(isNew bool, role *roleKeeper) {
+	n.background(context.Background(), n.meta.Run, n.followView, role.run, n.listRanges)
 	var farthest, measureAt time.Duration
 	load := func() backend.NodeLoad {
 		if now := wait.Uptime(); now >= measureAt {
 			farthest, measureAt = n.transport.Farthest(), now+min(now, distanceInterval)
 		}
-		return hubs.addTo(n.load(farthest))
+		return role.addTo(n.load(farthest))
 	}
 	// A node that has failed goes quiet, so that the others take over its work.
 	n.background(n.healthy, n.balancer.Run, n.segments.Run, n.registerJobs().Run, n.warmRows, n.watchCertificate, n.awaitRebuilt, func(ctx context.Context) { n.gossip.Run(ctx, load) })

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/router/choose"
 	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -17,12 +18,17 @@ import (
 // The scenes here have data on nodes 1 to 3, two hubs, and quiet nodes from firstQuiet on.
 const firstHub, secondHub, firstQuiet = 4, 5, 6
 
+// servedBy returns the routes of a node that hands all its requests to the same servers.
+func servedBy(servers ...topology.NodeID) choose.Routes {
+	return choose.Routes{Servers: [][]topology.NodeID{servers}}
+}
+
 func (s *scene) useHubs() {
 	s.place(1, 1, 2, 3)
 	for _, n := range s.nodes[firstHub-1:] {
 		s.expect("a first read", s.querying(n.id, 1, 1))
 		if n.id >= firstQuiet {
-			n.server.router.UseHubs([]topology.NodeID{firstHub, secondHub})
+			n.server.router.UseRoutes(servedBy(firstHub, secondHub))
 			n.server.clock.UseRelays([]topology.NodeID{firstHub, secondHub})
 		}
 	}

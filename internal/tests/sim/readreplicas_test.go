@@ -222,7 +222,7 @@ func TestACrowdWhoseReadsAreStuckFollows(t *testing.T) {
 	}, func(s *setup) { s.following = readreplica.DefaultTuning() })
 }
 
-// stageChain makes each node from 5 up the only child of the one before. The last of them wants the range of device 1.
+// stageChain has each node from 5 up take the one before for its feeder.
 func stageChain(t *testing.T, script func(s *scene, last *server)) {
 	t.Helper()
 	const nodes = 9
@@ -247,14 +247,15 @@ func want(readReplica *server, described *topology.Range) {
 	}
 }
 
-func TestFeedersFollowForTheirChildrenAndASplitCostsNoSecondSnapshot(t *testing.T) {
+func TestASplitCostsAServerThatIsLoadingNoSecondSnapshot(t *testing.T) {
 	// The split comes at each moment of the load in turn.
-	for delay := 90 * time.Millisecond; delay < 200*time.Millisecond; delay += 10 * time.Millisecond {
+	for delay := 20 * time.Millisecond; delay < 130*time.Millisecond; delay += 10 * time.Millisecond {
 		stageChain(t, func(s *scene, last *server) {
 			for id := topology.NodeID(4); id <= last.node.id; id++ {
 				s.node(id).networkDelay = 8 * time.Millisecond
+				s.node(id).server.directory.Learn(s.rangeOf(1).Range, 0)
+				s.node(id).server.usePlace(&place{feeders: []topology.NodeID{2}, every: s.rangeOf(1).Range.ID})
 			}
-			want(last, s.rangeOf(1).Range)
 			s.clients.sleep(delay)
 			s.splitAt(2)
 			s.clients.sleep(500 * time.Millisecond)

@@ -6,7 +6,6 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/topology"
 )
 
 // Each hub answers for one range at a time, and stragglers make the quiet node ask both. So parts
@@ -19,7 +18,7 @@ func TestTwoHubsAnswerOneReadAtOneStamp(t *testing.T) {
 		s.place(4, 2, 3, 4)
 		s.place(7, 3, 4, 5)
 		server := s.node(quiet).server
-		server.Post(func() { server.router.UseHubs([]topology.NodeID{1, 5}) })
+		server.Post(func() { server.router.UseRoutes(servedBy(1, 5)) })
 		s.clients.sleep(time.Second)
 		s.weather.straggling = 0.1
 		s.keepDoing(time.Millisecond, func() { _ = s.write(3, 1, 4, 7) })

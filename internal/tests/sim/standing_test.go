@@ -2,15 +2,19 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/replication/readreplica"
 	"shoal/internal/replication/replica"
+	"shoal/internal/router/choose"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
-// The voters are on nodes 1 to 3. Node 4 has standing copies from node 2, and feeds those of nodes 5 and 6. The rest read them.
+// The voters are on nodes 1 to 3. Nodes 4 to 6 have standing copies from node 2. The rest read them.
 const firstReader, lastReader = 7, 15
 
 // stageStanding runs script long after the copies were loaded. Nothing has been read since.
@@ -22,9 +26,9 @@ func stageStanding(t *testing.T, script func(*crowd)) {
 		s.place(1, 1, 2, 3)
 		for id := topology.NodeID(4); id <= lastReader; id++ {
 			s.expect("a first read", s.querying(id, 1, 5))
-			p := &place{feeders: []topology.NodeID{4 + id%3}}
+			p := &place{routes: choose.Routes{Holders: [][]topology.NodeID{{4 + id%3}}}}
 			if id < firstReader {
-				p = &place{feeders: []topology.NodeID{min(2*id-6, 4)}, every: 1}
+				p = &place{feeders: []topology.NodeID{2}, every: 1}
 			}
 			s.node(id).server.router.SetLarge(true)
 			s.node(id).server.usePlace(p)
@@ -103,7 +107,7 @@ func TestStandingCopiesFollowEveryChangeToARange(t *testing.T) {
 }
 
 func TestReadersOfStandingCopiesBarelyNoticeAnyLoss(t *testing.T) {
-	// The leader, the voter that feeds, the top of the tree, and a hub below it.
+	// The leader, the voter that feeds, and two servers.
 	for _, victim := range []topology.NodeID{1, 2, 4, 5} {
 		t.Run(fmt.Sprint(victim), func(t *testing.T) {
 			t.Parallel()
@@ -124,17 +128,62 @@ func TestReadersOfStandingCopiesBarelyNoticeAnyLoss(t *testing.T) {
 	}
 }
 
-func TestIdleCopiesCostFewMessagesHoweverTheirRangeIsRead(t *testing.T) {
+// handOver has the readers send the queries of devices below 5 to some servers, in turn, and the others to node 6.
+func (c *crowd) handOver(servers ...topology.NodeID) {
+	for id := topology.NodeID(firstReader); id <= lastReader; id++ {
+		servers = append(slices.Clone(servers[1:]), servers[0])
+		c.node(id).server.usePlace(&place{routes: choose.Routes{Shares: topology.Shares{{Start: deviceKey(5), Nth: 1}}, Servers: [][]topology.NodeID{servers, {6}}}})
+	}
+	c.clients.sleep(100 * time.Millisecond)
+}
+
+func TestAQueryGoesStraightToAServerOfItsKeyAndNoFurther(t *testing.T) {
+	const queries = 20
 	stageStanding(t, func(c *crowd) {
-		load := c.startLoad(2*time.Millisecond, c.querying(1, 1, 1))
-		c.clients.sleep(time.Second)
-		before := c.node(4).server.readReplicaFrames
-		c.clients.sleep(time.Second)
-		if sent := c.node(4).server.readReplicaFrames - before; sent > 20 {
-			t.Errorf("the top of the tree was sent %d messages in a second", sent)
+		c.handOver(4)
+		for _, read := range []struct {
+			device int
+			server topology.NodeID
+		}{{1, 4}, {5, 6}} {
+			server := c.node(read.server).server
+			sent, voters, snapshots := server.routerMessages, c.votersReads(), c.snapshots()
+			for range queries {
+				c.expect("a query", func() error {
+					_, err := c.readOnAGuess(c.node(firstReader).server, &backend.Read{Spans: []keys.Span{keys.Point(deviceKey(read.device))}})
+					return err
+				})
+			}
+			if sent = server.routerMessages - sent; sent < queries || sent > queries+2 || c.votersReads() > voters || c.snapshots() > snapshots {
+				t.Errorf("%+v: the server sent %d messages, and the voters served %d reads", read, sent, c.votersReads()-voters)
+			}
 		}
-		c.stop(load, 1)
 	})
+}
+
+func TestQuietNodesBarelyNoticeAnyLossAtAJump(t *testing.T) {
+	// The leader, the voter that feeds, and a server.
+	for _, victim := range []topology.NodeID{1, 2, 4} {
+		t.Run(fmt.Sprint(victim), func(t *testing.T) {
+			t.Parallel()
+			stageStanding(t, func(c *crowd) {
+				c.handOver(4, 5, 6)
+				snapshots := c.snapshots()
+				for id := topology.NodeID(firstReader); id <= lastReader; id++ {
+					c.reads[id] = c.startLoad(10*time.Millisecond, c.guessing(id))
+				}
+				longest := c.slowest(func() {
+					c.clients.sleep(500 * time.Millisecond)
+					snapshots -= c.node(victim).server.readReplicas.Stats().Snapshots
+					c.crash(c.node(victim), false)
+					c.clients.sleep(time.Second)
+				})
+				if loaded := c.snapshots() - snapshots; longest > 100*time.Millisecond || loaded > 0 {
+					t.Errorf("a read took %v, and %d snapshots were loaded", longest, loaded)
+				}
+				c.start(c.node(victim))
+			})
+		})
+	}
 }
 
 func TestCopiesThatWereCutOffForLongAreLoadedAgain(t *testing.T) {

@@ -82,10 +82,10 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	// node with under five cores, on a machine that has more. See journal/stalls.md and journal/wake-ups.md.
 	flags.IntVar(&o.spareThreads, "spare-threads", 0, "threads beyond --cores, for a machine whose other cores are often idle")
 	// Passing clients on lets hundreds of nodes on one machine sleep: 200 took 11.6 cores in place of 17.8, and 1,000 served a load
-	// under which most queries had timed out. It is off because a hub that dies, pauses or is drained then takes other nodes'
+	// under which most queries had timed out. It is off because a server that dies, pauses or is drained then takes other nodes'
 	// connections along. Turn it on where nodes far outnumber a machine's cores, and clients connect again by themselves.
 	// See journal/crowded-machines.md and journal/bugs/passed-clients-ended-with-another-node.md.
-	flags.BoolVar(&c.PassClients, "pass-clients", false, "pass clients' connections to this node's hub, if that is on the same host and has this flag too; they then end with the hub")
+	flags.BoolVar(&c.PassClients, "pass-clients", false, "pass clients' connections to this node's server, if that is on the same host and has this flag too; they then end with the server")
 	flags.Var((*byteSize)(&c.MemoryBytes), "memory", "memory to use, such as 8GiB (default: follows what the machine or cgroup has free)")
 	// Pinning keeps wake-ups from interrupting other cores: 200 nodes on one machine took 14.6 cores in place of 18.1. It is off
 	// because two busy nodes may land on one core. Turn it on when nodes share a machine and each can have cores of its own.
@@ -103,9 +103,9 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	// for a recovery, so only tests should ask for it. See journal/segments.md.
 	flags.BoolVar(&o.sealSoon, "seal-soon", false, "seal, merge and repair history within seconds, as shoal torture needs")
 	cobra.CheckErr(flags.MarkHidden("seal-soon"))
-	flags.BoolVar(&o.config.StandingCopies, "standing-copies", true, "let hubs keep copies of all ranges, once a hot spot would crowd three of the cluster's machines")
-	// This lets a fault test with few reads meet standing copies. Otherwise they would only cost memory and CPU. See journal/standing-copies.md.
-	flags.IntVar(&o.config.StandingShares, "standing-shares", 0, "keep standing copies in this many shares whatever the load, as shoal torture needs")
+	flags.BoolVar(&o.config.StandingCopies, "standing-copies", true, "let the servers of a large cluster of small machines keep copies of all ranges")
+	// This lets a fault test on one host meet standing copies. Otherwise they would only cost memory and CPU. See journal/standing-copies.md.
+	flags.IntVar(&o.config.StandingShares, "standing-shares", 0, "keep standing copies in this many shares on any machines, as shoal torture needs")
 	cobra.CheckErr(flags.MarkHidden("standing-shares"))
 }
 

@@ -66,7 +66,7 @@ func usefulCores(node *backend.NodeStatus) int {
 }
 
 // mostCaused bounds the share of its machine that a node's replicas keep busy. The rest is
-// its clients, its work as a hub, or other nodes.
+// its clients, its work as a server, or other nodes.
 func mostCaused(node *backend.NodeStatus) float64 {
 	return coresPerThread * node.WorkMillisPerSecond / 1000 / float64(usefulCores(node))
 }

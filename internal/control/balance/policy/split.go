@@ -31,7 +31,7 @@ const (
 	mostCrossingBetweenLines = 0.5
 	mostCrossingInLine       = 0.15
 	// mostCrossingInAll bounds the sum of those shares over a split's cuts inside lines. Each crossing
-	// is one more range for a query to read, and one more for every hub to follow.
+	// is one more range for a query to read, and one more for every server to follow.
 	mostCrossingInAll = 0.3
 )
 

@@ -13,44 +13,31 @@ const (
 	// Standing copies are planned to bring a node's data to plannedPercent of its memory, and are loaded up to
 	// standingPercent. Both are short of where it counts as crowded.
 	plannedPercent, standingPercent = 33, 37
-	// A node that is cut off drops them, as they could only keep readers waiting once it is back.
-	// It loads them again after restAfterReturn, when its zone's voters have caught up.
-	restAfterReturn = 10 * time.Second
 	// None is loaded on a machine that is over loadingBusy.
 	loadingBusy = 0.65
+	// A server is ready once it has readyPercent of its share's ranges, and stays so down to unreadyPercent.
+	readyPercent, unreadyPercent = 90, 50
 	// A node with standing copies lists all ranges every listInterval, and waits longer for each range and node, so that
 	// the meta range has little to do at any size. Its copies tell it of splits sooner.
 	listInterval, listPausePerRange, listPausePerNode = 3 * time.Second, 20 * time.Millisecond, 5 * time.Millisecond
 )
 
-// Place applies a Standing to ranges. It implements choose.Standing, never changes, and may be called by any goroutine.
+// Place is a server's share, applied to ranges. It never changes, and may be called by any goroutine.
 type Place struct {
-	Shares *Standing
 	Self   topology.NodeID
+	Shares topology.Shares
+	Own    backend.Share
 	// Live is that of the Cluster.
 	Live []topology.NodeID
-	// Cell returns the one that holds a range, and Distance how badly a node is placed to feed another, from 0 to 2.
-	Cell     func(*topology.Range) int
+	// Distance says how badly a node is placed to feed another, from 0 to 2.
 	Distance func(self, feeder topology.NodeID) int
 }
 
 // Keeps reports whether this node should have a standing copy of a range.
-func (p *Place) Keeps(r *topology.Range) bool { return !p.Shares.resting && p.Shares.Keeps(p.Cell(r)) }
+func (p *Place) Keeps(r *topology.Range) bool { return p.Shares.Of(r.Span.Start) == p.Own.Nth }
 
-// Holders returns the nodes whose copies of a range this one should read.
-func (p *Place) Holders(r *topology.Range) backend.Holders { return p.Shares.Holders(p.Cell(r)) }
-
-// HotGap is that of the Standing.
-func (p *Place) HotGap() time.Duration { return p.Shares.HotGap }
-
-// Feeders has the top of a share's tree ask the same voter for all the ranges of a cell, and if it can one that is not slow, of its own zone.
+// Feeders names the same voter for all the ranges of a cell, and if it can one that is not slow, of the node's own zone.
 func (p *Place) Feeders(r *topology.Range) (best []topology.NodeID) {
-	if far := p.Shares.FarHolder(p.Cell(r)); p.Shares.resting && far != 0 {
-		return []topology.NodeID{far}
-	}
-	if feeder := p.Shares.Feeder(p.Cell(r)); feeder != 0 {
-		return []topology.NodeID{feeder}
-	}
 	most := uint64(0)
 	for _, member := range r.Replicas {
 		score := member.Node.Hash(uint32(p.Self))>>2 | uint64(3-p.Distance(p.Self, member.Node))<<62
@@ -66,37 +53,42 @@ func (p *Place) ListPause(ranges int) time.Duration {
 	return listInterval + (time.Duration(ranges)*listPausePerRange + time.Duration(len(p.Live))*listPausePerNode).Truncate(time.Second)
 }
 
+// Progress counts the ranges of a server's share, and those of them that it can read.
+type Progress struct{ Kept, Loaded int }
+
+// Ready returns own if other nodes should read the server's copies, given what it returned last.
+func (p Progress) Ready(own, last backend.Share) backend.Share {
+	if p.Kept > 0 && (100*p.Loaded >= readyPercent*p.Kept || own == last && 100*p.Loaded >= unreadyPercent*p.Kept) {
+		return own
+	}
+	return backend.Share{}
+}
+
 // Memory is what a node has, and uses for data.
 type Memory struct {
 	// Share returns a percentage of the budget, up to a limit.
 	Share func(percent, most int64) int64
-	// Data is the bytes that the last collection found, and Sensors counts those of the node's replicas.
-	Data, Sensors int64
-	// These are of its read replicas.
-	CopiedBytes, CopiedSensors int64
+	// Data is the bytes that the last collection found, and Copied those of its read replicas.
+	Data, Copied int64
 }
 
-// Room returns Traffic.Room. Once the node has many copies, they show how large this fleet's sensors are.
-func (m Memory) Room() int64 {
-	room, perSensor := m.Share(plannedPercent, math.MaxInt64), int64(backend.BytesPerSensor)
-	if m.CopiedBytes > room/2 {
-		perSensor = max(perSensor, m.CopiedBytes/max(m.CopiedSensors, 1))
-	}
-	return max(room/perSensor-m.Sensors, 0)
-}
+// Room returns Facts.Room, for servers that are like this node.
+func (m Memory) Room() int64 { return m.Share(plannedPercent, math.MaxInt64) / backend.BytesPerSensor }
 
 // MayLoad reports whether a node whose machine is so busy can take another standing copy. Data lags behind those just loaded.
 func (m Memory) MayLoad(machineBusy float64) bool {
-	return machineBusy <= loadingBusy && max(m.Data, m.CopiedBytes) <= m.Share(standingPercent, math.MaxInt64)
+	return machineBusy <= loadingBusy && max(m.Data, m.Copied) <= m.Share(standingPercent, math.MaxInt64)
 }
 
-// CutOff reports whether gossip has lost most of the nodes, and most of the clock's keepers.
-func (c Cluster) CutOff() bool {
-	keepers, heard := c.Keepers.Nodes(), 0
-	for _, id := range keepers {
-		if _, live := slices.BinarySearch(c.Live, id); live {
-			heard++
-		}
+// Shares returns how many there should be, going by the copies of a server that has one of so many. It is 0 while they are too few to tell.
+func (m Memory) Shares(of int, progress Progress) int {
+	room := m.Share(plannedPercent, math.MaxInt64)
+	if m.Copied <= room/2 || progress.Loaded == 0 {
+		return 0
 	}
-	return 2*len(c.Live) <= c.Listed && 2*heard <= len(keepers)
+	fullness := float64(m.Copied) / float64(room) * float64(progress.Kept) / float64(progress.Loaded)
+	if fullness < overfullShare {
+		return min(int(math.Ceil(fullness*float64(of))), of)
+	}
+	return int(math.Ceil(fullness * float64(of)))
 }

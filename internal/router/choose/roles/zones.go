@@ -2,48 +2,117 @@ package roles
 
 import (
 	"hash/crc32"
+	"maps"
+	"slices"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/values/topology"
 )
 
-// A zone has hubs and relays of its own if it has leastZoneNodes, and one in mostZones of all nodes.
+// A zone has a team of its own if it has leastZoneNodes, and one in mostZones of all nodes.
 const leastZoneNodes, mostZones = 6, 10
 
-// zoneOf returns the nodes that work with self, so that the loss of any other zone changes nothing for them.
-// Only the members take roles. The guests are from zones that are too small for that. If most are, all nodes work together.
-func zoneOf(self topology.Node, live []topology.Node) (members, guests []topology.Node) {
-	sizes, hashes := map[string]int{}, map[string]uint64{}
-	for _, node := range live {
+// teamZones returns, in order, the zones that have teams, so that the loss of one changes nothing in the others.
+// If most nodes are in zones too small for that, it returns only "", the name of one team for all.
+func teamZones(nodes []*backend.NodeStatus) (zones []string) {
+	sizes, covered := map[string]int{}, 0
+	for _, node := range nodes {
 		sizes[node.Zone]++
 	}
-	covered := 0
-	for zone, size := range sizes {
-		if size >= max(leastZoneNodes, len(live)/mostZones) {
-			hashes[zone], covered = uint64(crc32.ChecksumIEEE([]byte(zone))), covered+size
+	for _, zone := range slices.Sorted(maps.Keys(sizes)) {
+		if sizes[zone] >= max(leastZoneNodes, len(nodes)/mostZones) {
+			zones, covered = append(zones, zone), covered+sizes[zone]
 		}
 	}
-	if 2*covered <= len(live) {
-		return live, nil
+	if 2*covered <= len(nodes) {
+		return []string{""}
 	}
-	host := func(node topology.Node) (best string) {
-		if _, large := hashes[node.Zone]; large {
-			return node.Zone
+	return zones
+}
+
+// teamOf returns which of some teams' zones works for a node. One from another zone is a guest of any.
+func teamOf(node topology.Node, zones []string) (best int) {
+	most := uint64(0)
+	for i, zone := range zones {
+		if zone == node.Zone {
+			return i
 		}
-		most := uint64(0)
-		for zone, hash := range hashes {
-			if a := affinity(node.ID.Hash(zoneOrder), hash); a >= most {
-				best, most = zone, a
+		mixed := (node.ID.Hash(zoneOrder) ^ uint64(crc32.ChecksumIEEE([]byte(zone)))) * 0x9e3779b97f4a7c15
+		if affinity := (mixed ^ mixed>>32) * 0xbf58476d1ce4e5b9; affinity >= most {
+			best, most = i, affinity
+		}
+	}
+	return best
+}
+
+// zone is the nodes of one team, as a Dealer sees them.
+type zone struct {
+	name string
+	// members may take roles, unless they are down. users adds the guests.
+	members, users []*backend.NodeStatus
+	// fraction is its users' part of all nodes.
+	fraction float64
+	// cores and machineCores are the means over the users that have reported, and routing is the cores that they spend on that.
+	cores, machineCores, routing float64
+	// routers counts those that take many requests to replicas.
+	routers int
+	// machines says of each whether it is spare: it holds no data, keeps no clock, is not slow, and is up.
+	machines map[string]bool
+}
+
+// survey divides the nodes that are staying.
+func survey(nodes []*backend.NodeStatus) []*zone {
+	names := teamZones(nodes)
+	zones := make([]*zone, len(names))
+	for i, name := range names {
+		zones[i] = &zone{name: name, machines: map[string]bool{}}
+	}
+	for _, node := range nodes {
+		z := zones[teamOf(node.Node, names)]
+		if z.users = append(z.users, node); node.Zone == z.name || len(names) == 1 && z.name == "" {
+			spare, known := z.machines[node.Machine]
+			z.machines[node.Machine] = (spare || !known) && node.Replicas == 0 && !node.Keeper && !node.Slow && node.State != backend.NodeDead
+			z.members = append(z.members, node)
+		}
+	}
+	for _, z := range zones {
+		z.measure(len(nodes))
+	}
+	return zones
+}
+
+func (z *zone) measure(size int) {
+	heard := 0.0
+	for _, node := range z.users {
+		if node.Cores > 0 {
+			z.cores, z.machineCores, heard = z.cores+float64(node.Cores), z.machineCores+float64(max(node.Cores, node.MachineCores)), heard+1
+		}
+		if node.State == backend.NodeLive {
+			if z.routing += node.RoutingMillisPerSecond / 1000; node.RoutingMillisPerSecond >= (busyRate/2*leastCost).Seconds()*1000 {
+				z.routers++
 			}
 		}
-		return best
 	}
-	own := host(self)
-	for _, node := range live {
-		if node.Zone == own {
-			members = append(members, node)
-		} else if host(node) == own {
-			guests = append(guests, node)
+	z.fraction, z.cores, z.machineCores = float64(len(z.users))/float64(size), max(z.cores/max(heard, 1), 1), max(z.machineCores/max(heard, 1), 1)
+}
+
+func (z *zone) live() (nodes []topology.Node) {
+	for _, node := range z.members {
+		if node.State == backend.NodeLive {
+			nodes = append(nodes, node.Node)
 		}
 	}
-	return members, guests
+	return nodes
+}
+
+// isLost reports whether half its members are down.
+func (z *zone) isLost() bool { return 2*len(z.live()) <= len(z.members) }
+
+func (z *zone) spareMachines() (count int) {
+	for _, spare := range z.machines {
+		if spare {
+			count++
+		}
+	}
+	return count
 }

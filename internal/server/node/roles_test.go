@@ -103,9 +103,9 @@ func TestQuietNodesWorkThroughHubs(t *testing.T) {
 	}
 }
 
-func TestHubsKeepCopiesOfRangesThatNobodyHasRead(t *testing.T) {
+func TestServersKeepTheirSharesBeforeAnyoneReads(t *testing.T) {
 	tier.Long(t)
-	c, _, quiet := startWithHubs(t, func(config *node.Config) { config.StandingShares = 1 })
+	c, _, quiet := startWithHubs(t, func(config *node.Config) { config.StandingShares = 2 })
 	client := c.Connect(quiet[len(quiet)-1])
 	for _, statement := range []string{
 		`SELECT shoal.split('p', 'l1', 'd')`,
@@ -116,11 +116,16 @@ func TestHubsKeepCopiesOfRangesThatNobodyHasRead(t *testing.T) {
 		}
 	}
 	c.Eventually(func(context.Context) error {
+		table := c.Node(0).Meta().View().Roles
+		if table == nil || table.Shares == nil {
+			return fmt.Errorf("the table is %v", table)
+		}
 		for slot := range roles.DirectLimit + 4 {
 			for _, key := range []keys.Key{keys.Prefix("p", "l0").Start, keys.Prefix("p", "l2").Start} {
 				holds := func(local *replica.Local) bool { return local.Range.Span.Contains(key) }
-				if n := c.Node(slot); !n.Router().Forwards() && n.Host().Lookup(key) == nil && !slices.ContainsFunc(n.Copies(), holds) {
-					return fmt.Errorf("hub %d has no copy of %v", n.ID(), key)
+				n := c.Node(slot)
+				if slices.Contains(table.Teams[0].Servers[table.Shares.Of(key)], n.ID()) && n.Host().Lookup(key) == nil && !slices.ContainsFunc(n.Copies(), holds) {
+					return fmt.Errorf("server %d has no copy of %v", n.ID(), key)
 				}
 			}
 		}

@@ -7,34 +7,41 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
+	"shoal/internal/router/choose"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
 func (t taskClock) Walls() (wall, safe int64) { return t.clock.Walls() }
 
-// chooseHubs gives most nodes some hubs at random, so that no two agree on who is one. They are its feeders too, cycles and all,
-// and it takes them to have standing copies, whatever they think.
+// chooseHubs gives most nodes a table of their own, so that no two agree on the shares or on who serves them. The servers
+// are its feeders too, cycles and all, and it takes them to have standing copies, whatever they think.
 func (c *simulation) chooseHubs() {
 	for _, s := range c.servers() {
-		var hubs []topology.NodeID
-		for _, i := range c.random.Perm(len(c.nodes))[:pick(c.world, 0, 2, 3, 3)] {
+		var others []topology.NodeID
+		for _, i := range c.random.Perm(len(c.nodes)) {
 			if id := c.nodes[i].id; id != s.node.id {
-				hubs = append(hubs, id)
+				others = append(others, id)
 			}
 		}
-		s.Post(func() { s.router.UseHubs(hubs) })
-		if c.setup.patientPosts > 0 {
-			s.Post(func() { s.clock.UseRelays(hubs) })
+		p, count := new(place), min(pick(c.world, 0, 2, 3, 3), len(others))
+		if count > 0 {
+			p.feeders = others[:count]
+			p.routes.Shares = topology.Shares{{Start: deviceKey(int(others[0]) % deviceCount), Nth: 1}}
+			p.routes.Servers = [][]topology.NodeID{p.feeders, others[len(others)-count:]}
+			p.routes.Holders = p.routes.Servers
 		}
-		s.usePlace(&place{feeders: hubs, every: pick[topology.RangeID](c.world, 0, 1, 2)})
+		if c.setup.patientPosts > 0 {
+			s.Post(func() { s.clock.UseRelays(p.feeders) })
+		}
+		p.every = pick[topology.RangeID](c.world, 0, 1, 2)
+		s.usePlace(p)
 	}
 }
 
-// dropHubs leaves every node to itself, as one that reaches none of its hubs would decide.
+// dropHubs leaves every node to itself, as one that reaches none of its servers would decide.
 func (c *simulation) dropHubs() {
 	for _, s := range c.servers() {
-		s.Post(func() { s.router.UseHubs(nil) })
 		if c.setup.patientPosts > 0 {
 			s.Post(func() { s.clock.UseRelays(nil) })
 		}
@@ -42,25 +49,18 @@ func (c *simulation) dropHubs() {
 	}
 }
 
-// place keeps standing copies of the ranges whose ids are multiples of every, unless that is 0, and reads
-// the others at its first feeder. It implements readreplica.Place and choose.Standing.
+// place is a node's routes and standing copies. Those are of the ranges whose ids are multiples of every, unless that is 0.
+// It implements readreplica.Place.
 type place struct {
 	server  *server
+	routes  choose.Routes
 	feeders []topology.NodeID
 	every   topology.RangeID
 }
 
 func (p *place) Keeps(r *topology.Range) bool              { return p.every > 0 && r.ID%p.every == 0 }
-func (p *place) HotGap() time.Duration                     { return 100 * time.Millisecond }
 func (p *place) HasRoom() bool                             { return true }
 func (p *place) Feeders(*topology.Range) []topology.NodeID { return p.feeders }
-
-func (p *place) Holders(r *topology.Range) (holders backend.Holders) {
-	if !p.Keeps(r) {
-		copy(holders[:], p.feeders)
-	}
-	return holders
-}
 
 func (p *place) Ranges() (ranges []*topology.Range) {
 	for entry := range p.server.directory.Overlapping(keys.Span{Start: keys.Min, End: keys.Max}) {
@@ -72,7 +72,8 @@ func (p *place) Ranges() (ranges []*topology.Range) {
 // usePlace gives the server a place, until it is given another.
 func (s *server) usePlace(p *place) {
 	s.place, p.server = p, s
-	s.router.UseStanding(p)
+	p.routes.Keeps, p.routes.Crowd = func(int) bool { return p.every > 0 }, 3
+	s.Post(func() { s.router.UseRoutes(p.routes) })
 	s.readReplicas.UsePlace(p)
 	s.After(time.Second, func() {
 		if s.place == p && p.every > 0 {

@@ -1,0 +1,67 @@
+package choose
+
+import (
+	"cmp"
+	"time"
+
+	"shoal/internal/replication/replica"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// lackingFor is how long a server that lacked its copy of a range is not asked for it.
+const lackingFor = time.Second
+
+// holders returns the servers whose copies of a key the node should read.
+func (v *View) holders(key keys.Key) []topology.NodeID {
+	routes := &v.servers.Load().routes
+	all := routes.of(routes.Holders, key)
+	return all[:min(len(all), usualServers)]
+}
+
+// stands reports whether local is a copy that the node keeps as a server.
+func (v *View) stands(local *replica.Local) bool {
+	routes := &v.servers.Load().routes
+	if local == nil || routes.Keeps == nil {
+		return false
+	}
+	_, isMember := local.Range.ReplicaOn(v.Node)
+	return !isMember && routes.Keeps(routes.Shares.Of(local.Range.Span.Start))
+}
+
+// holder returns the server whose copy a read should ask, or 0 if it should ask the replicas.
+// It is hedged only among those, or a hundred nodes' hedges would bury the voters that the copies wait for.
+func (v *View) holder(r *Read) topology.NodeID {
+	described := r.Plan.Next.Entry.Range
+	if described == nil || r.Query.Heavy {
+		return 0
+	}
+	var prompt, avoided topology.NodeID
+	usable := 0
+	for i, holder := range v.holders(r.key()) {
+		if r.Now < time.Duration(v.Range(described).lackingUntil[i].Load()) || !v.mayRead(r, holder) {
+			continue
+		}
+		if usable++; v.Peers.Of(holder).Avoided(r.Now) || v.Peers.Full(holder, r.Now, false) {
+			avoided = cmp.Or(avoided, holder)
+		} else {
+			prompt = cmp.Or(prompt, holder)
+		}
+	}
+	if usable > 0 {
+		r.MostHedges = min(r.MostHedges, r.Hedges+usable-1)
+	}
+	return cmp.Or(prompt, avoided)
+}
+
+// NoteLacking takes a node's word that it has nothing to serve a key from.
+func (v *View) NoteLacking(node topology.NodeID, key keys.Key, now time.Duration) {
+	if entry, found := v.Directory.Lookup(key); found {
+		for i, holder := range v.holders(key) {
+			if holder == node {
+				v.Range(entry.Range).lackingUntil[i].Store(int64(now + lackingFor))
+			}
+		}
+	}
+	v.Peers.Avoid(node, now)
+}

@@ -1,0 +1,130 @@
+package roles
+
+import (
+	"slices"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/topology"
+)
+
+// vantage is the table as one node sees it at one moment.
+type vantage struct {
+	Cluster
+	self   topology.Node
+	turn   int
+	cutOff bool
+	// others are in the order in which the node turns to them.
+	own    topology.Team
+	others []topology.Team
+}
+
+// isUp trusts no suspicion of a node that is cut off, since clients come back to a zone sooner than gossip does.
+func (v *vantage) isUp(id topology.NodeID) bool { return v.cutOff || v.isLive(id) }
+
+// route fills in the servers and holders of each share. ready is the one of which the node has the copies.
+func (v *vantage) route(plan *Plan, ready backend.Share) {
+	shares := len(v.own.Servers)
+	for nth := range shares {
+		share := backend.Share{Nth: nth, Of: shares}
+		var holders []topology.NodeID
+		if plan.Shares != nil {
+			// The few that have loaded first would be buried, if all nodes turned to them.
+			holders = v.order(nth, true, func(id topology.NodeID) bool { return v.isUp(id) && v.Load(id).Standing == share })
+			if plan.Holders = append(plan.Holders, holders); share == ready {
+				// What this node lacks of its share is new to the others too.
+				plan.Holders[nth] = nil
+			}
+		}
+		if len(holders) == 0 {
+			holders = v.order(nth, false, v.isUp)
+		}
+		plan.Servers = append(plan.Servers, holders)
+	}
+	if own := plan.Own; own.Of > 0 {
+		plan.Keeps, plan.Crowd = func(nth int) bool { return nth == own.Nth }, len(v.own.Servers[own.Nth])*len(v.Table.Teams)
+	}
+}
+
+// order returns some of a share's usable servers: two of the node's own team, and then one of each other in turn with more of its own.
+// With byHalves, a team counts only if half its servers of the share are usable.
+func (v *vantage) order(share int, byHalves bool, usable func(topology.NodeID) bool) []topology.NodeID {
+	of := func(team topology.Team, turn int) []topology.NodeID {
+		if byHalves && 2*count(team.Servers[share], usable) < count(team.Servers[share], v.isUp) {
+			return nil
+		}
+		return v.inTurn(team.Servers[share], turn, perShare, usable)
+	}
+	near := of(v.own, v.turn)
+	// One on the node's machine saves packets.
+	if i := slices.IndexFunc(v.own.Servers[share], func(id topology.NodeID) bool { return v.Node(id).Machine == v.self.Machine }); i >= 0 && len(near) > 0 {
+		if id := v.own.Servers[share][i]; id != v.self.ID && usable(id) {
+			near = slices.Insert(slices.DeleteFunc(near, func(other topology.NodeID) bool { return other == id }), 0, id)
+		}
+	}
+	first := min(len(near), 2)
+	order, rest := near[:first:first], [][]topology.NodeID{near[first:]}
+	for i, team := range v.others {
+		rest = slices.Insert(rest, min(2*i, len(rest)), of(team, v.turn/len(v.others)))
+	}
+	for depth := range perShare {
+		for _, list := range rest {
+			if depth < len(list) {
+				order = append(order, list[depth])
+			}
+		}
+	}
+	return order[:min(len(order), perShare)]
+}
+
+// inTurn returns up to limit usable nodes of a list, other than this one. Successive turns begin at successive seats, and those that
+// share a first go on to different ones. So the askers of a node that is slow or gone spread over all the rest.
+func (v *vantage) inTurn(seats []topology.NodeID, turn, limit int, usable func(topology.NodeID) bool) (nodes []topology.NodeID) {
+	for i, size := 0, len(seats); i < size && len(nodes) < limit; i++ {
+		offset := 0
+		if i > 0 {
+			offset = 1 + (turn/size+i-1)%(size-1)
+		}
+		if id := seats[(turn+offset)%size]; id != v.self.ID && usable(id) {
+			nodes = append(nodes, id)
+		}
+	}
+	return nodes
+}
+
+// relays returns those of a node that has the given seat among the servers, or that turn.
+func (v *vantage) relays(plan *Plan, seat int) []topology.NodeID {
+	switch place := slices.Index(v.own.Relays, v.self.ID); {
+	case place >= 0:
+		return v.inTurn(v.own.Roots, place, usualRelays, v.isUp)
+	case plan.IsRelay:
+		return nil
+	case plan.Servers != nil:
+		return plan.Home
+	}
+	turn := seat
+	if v.own.RelaysInUse < len(v.own.Relays) {
+		turn = 0
+	}
+	relays := v.inTurn(v.own.Relays, turn, usualRelays, v.isUp)
+	for _, team := range v.others {
+		relays = append(relays, v.inTurn(team.Relays, seat, usualRelays-len(relays), v.isUp)...)
+	}
+	// With a third, the clock never turns to the keepers. The first servers still do, for the rest.
+	if v.Size > CrowdLimit && len(relays) == usualRelays && (!plan.IsServer || seat >= usualRelays) {
+		var first []topology.NodeID
+		for seat := range min(usualRelays, len(v.own.Servers)*len(v.own.Servers[0])) {
+			first = append(first, v.own.Servers[seat%len(v.own.Servers)][seat/len(v.own.Servers)])
+		}
+		relays = append(relays, v.inTurn(first, seat, 1, v.isUp)...)
+	}
+	return relays
+}
+
+func count(ids []topology.NodeID, counts func(topology.NodeID) bool) (total int) {
+	for _, id := range ids {
+		if counts(id) {
+			total++
+		}
+	}
+	return total
+}

@@ -1,0 +1,43 @@
+package topology
+
+import (
+	"sort"
+
+	"shoal/internal/values/keys"
+)
+
+// Roles is the table of a large cluster's servers and relays. It is only a hint: any node serves what it is sent.
+type Roles struct {
+	// Teams has one for each zone that is large enough, in order of name, or else one for all nodes.
+	Teams []Team
+	// Shares is empty unless the servers keep copies.
+	Shares Shares
+}
+
+// Team is the nodes that work for one zone.
+type Team struct {
+	Zone string
+	// Servers lists those of each share. Without copies, all keys are one share. A node that replaces another takes its place in the list.
+	Servers [][]NodeID
+	// Relays batch the servers' reads of the clock. They ask Roots, or the keepers if there are none.
+	Relays, Roots []NodeID
+	// RelaysInUse is how many of them are asked first. Any other is only a spare, as each in use asks the keepers hundreds of times a second.
+	RelaysInUse int
+}
+
+// Shares divides the keys. It is in key order.
+type Shares []ShareStart
+
+// ShareStart says that the keys from Start up to the next ShareStart are in the Nth share.
+type ShareStart struct {
+	Start keys.Key
+	Nth   int
+}
+
+// Of returns a key's share. Keys before the first ShareStart are in share 0.
+func (s Shares) Of(key keys.Key) int {
+	if after := sort.Search(len(s), func(i int) bool { return s[i].Start > key }); after > 0 {
+		return s[after-1].Nth
+	}
+	return 0
+}
