@@ -268,3 +268,29 @@ func BenchmarkMonth(b *testing.B) {
 	b.Run("hourly", func(b *testing.B) { p.buckets(b, 30*24*time.Hour, time.Hour) })
 	b.Run("daily", func(b *testing.B) { p.buckets(b, 30*24*time.Hour, 24*time.Hour) })
 }
+
+// BenchmarkColdOrders measures reading two columns of a line's 30,000 work orders from the disk into the cache.
+func BenchmarkColdOrders(b *testing.B) {
+	p, statuses := newPlant(b, lineDevices), []string{"closed", "closed", "closed", "open"}
+	for _, device := range p.devices[:lineDevices] {
+		plant, line, name := device.Names()
+		change := command.Change{Kind: command.Insert}
+		for id := range int64(20) {
+			row := []types.Value{
+				types.NewText(plant), types.NewText(line), types.NewText(name), types.NewInt(id),
+				types.NewText(pick(p.random, statuses)), types.NewInt(2), types.NewTimestamp(p.now), types.NewText("Check alignment after an alarm"),
+			}
+			change.Mutations = append(change.Mutations, backend.Mutation{Table: ordersTable, Device: device, RowKey: string(types.AppendKey(nil, row[3])), New: row})
+		}
+		p.stamp++
+		p.Apply(p.stamp, change.Encode(nil))
+	}
+	check(b, save(p.Range))
+	check(b, p.store.db.Flush())
+	read := scan.RowRead{Table: ordersTable, Columns: scan.Column(3) | scan.Column(4)}
+	for b.Loop() {
+		p.store.rowCache.SetLimit(0)
+		p.store.rowCache.SetLimit(1 << 30)
+		p.read(b, p.lineSpan(0), func(batch scan.Batch) error { return batch.ScanRows(read, func(scan.Rows) bool { return true }) })
+	}
+}

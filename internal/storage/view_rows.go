@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
@@ -79,11 +80,12 @@ func (b *batch) ScanRows(read scan.RowRead, visit func(scan.Rows) bool) error {
 		return b.visitLedger(l, read, first, end, visit)
 	}
 	if b.mayBuild(l, read) && (narrowShare*count >= len(b.layout.Names) || b.group.Rows.NoteMiss()) {
-		built, err := b.buildGroup(l, read, cachedBytes)
-		if err != nil {
+		switch l, built, err := b.loadGroup(read); {
+		case err != nil:
 			return err
-		}
-		if built != nil && len(built.Intents) == 0 {
+		case l != nil:
+			return b.visitLedger(l, read, first, end, visit)
+		case built != nil && len(built.Intents) == 0:
 			b.visitCached(built, first, end, visit)
 			return nil
 		}
@@ -225,6 +227,27 @@ func (b *batch) mayBuild(l *rows.Ledger, read scan.RowRead) bool {
 // wholeGroup returns a batch of all the group's devices.
 func (b *batch) wholeGroup() *batch {
 	return &batch{view: b.view, group: b.group, layout: b.layout, end: len(b.layout.Names)}
+}
+
+// loadGroup is buildGroup once for all the readers who come together. Those who have waited get the ledger in place of a table.
+func (b *batch) loadGroup(read scan.RowRead) (_ *rows.Ledger, built *rows.Table, err error) {
+	const mostWaits, patience = 2, 100 * time.Millisecond
+	cache, l := &b.group.Rows, b.ledger(read.Table)
+	for range mostWaits {
+		other := cache.StartLoading()
+		if other == nil {
+			defer cache.EndLoading()
+			built, err = b.buildGroup(l, read, cachedBytes)
+			return nil, built, err
+		}
+		b.view.blocks.Await(other, patience)
+		if l = b.ledger(read.Table); tableWith(l, read.Columns) != nil {
+			return l, nil, nil
+		} else if !b.mayBuild(l, read) {
+			break
+		}
+	}
+	return nil, nil, nil
 }
 
 // buildGroup reads the whole group's table from the disk, caches it and returns it. It returns nil if that passes limit bytes.

@@ -10,7 +10,6 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
-	"shoal/internal/values/wire"
 )
 
 // Builder makes tables from chains in key order. It belongs to one goroutine.
@@ -154,39 +153,43 @@ func (b *Builder) widen(width int) {
 }
 
 func (b *Builder) addRow(device int32, encoded []byte) error {
-	t, in := &b.table, wire.NewReader(encoded)
-	width := in.Count()
+	t := &b.table
+	width, rest, err := cutWidth(encoded)
 	if width > len(t.Columns) {
 		b.widen(width)
 	}
-	for i := range t.columns.End(len(t.Columns)) {
-		if !t.columns.Has(i) {
-			if i < width {
-				types.SkipValue(&in)
-			}
-			continue
+	for i, end := 0, t.columns.End(len(t.Columns)); i < end && err == nil; i++ {
+		switch wanted := t.columns.Has(i); {
+		case wanted && i < width:
+			rest, err = b.addValue(&t.Columns[i], rest)
+			t.bytes += cellBytes
+		case wanted:
+			t.Columns[i].Append(types.Null())
+			t.bytes += cellBytes
+		case i < width:
+			rest, err = types.SkipValue(rest)
 		}
-		var value types.Value
-		if i < width {
-			value = b.readValue(&in, &t.Columns[i])
-		}
-		t.Columns[i].Append(value)
-		t.bytes += cellBytes
 	}
 	t.Device, t.Width, t.bytes = append(t.Device, device), append(t.Width, uint16(width)), t.bytes+rowBytes
-	return in.Err()
+	return err
 }
 
-// readValue makes equal texts share memory, so that they also compare quickly.
-func (b *Builder) readValue(in *wire.Reader, column *types.Vector) types.Value {
-	text, isText := types.ReadText(in)
-	if !isText {
-		value := types.ReadValue(in)
-		if value.Kind() > types.KindText {
-			b.table.bytes += value.Footprint()
-		}
-		return value
+// addValue adds the value that some bytes start with, and returns the others.
+func (b *Builder) addValue(column *types.Vector, encoded []byte) (rest []byte, _ error) {
+	if text, rest, isText := types.CutText(encoded); isText {
+		column.Append(b.intern(text, column))
+		return rest, nil
 	}
+	value, rest, err := types.CutValue(encoded)
+	if value.Kind() > types.KindText {
+		b.table.bytes += value.Footprint()
+	}
+	column.Append(value)
+	return rest, err
+}
+
+// intern makes equal texts share memory, so that they also compare quickly.
+func (b *Builder) intern(text []byte, column *types.Vector) types.Value {
 	if n := len(column.Strings); n > 0 && column.Strings[n-1] == string(text) {
 		return types.NewText(column.Strings[n-1])
 	}

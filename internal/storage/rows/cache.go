@@ -27,6 +27,8 @@ type Cache struct {
 	mu sync.Mutex
 	// latest is the number of the last command that changed the group's rows.
 	latest uint64
+	// loading is closed when the reader who is loading a table has finished. It is nil if none is.
+	loading chan struct{}
 	// large lists what was found too large to keep.
 	large []largeTable
 
@@ -140,6 +142,24 @@ func (c *Cache) NoteSeeks(bytes int) (worth int) {
 		c.sought.Store(0)
 	}
 	return int(after)
+}
+
+// StartLoading lets one reader at a time load a table, who must then call EndLoading. The others get a channel that this closes.
+func (c *Cache) StartLoading() (other <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if other = c.loading; other == nil {
+		c.loading = make(chan struct{})
+	}
+	return other
+}
+
+// EndLoading ends what StartLoading began.
+func (c *Cache) EndLoading() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	close(c.loading)
+	c.loading = nil
 }
 
 // Large reports whether some columns of a table are too large to keep, by what SetLarge has noted.

@@ -62,7 +62,9 @@ const (
 // Decode makes c the chain that Append wrote, or an empty one if data is empty.
 // Its rows alias data.
 func (c *Chain) Decode(data []byte) error {
-	*c = Chain{Versions: c.Versions[:0]}
+	versions := c.Versions[:0]
+	*c = Chain{}
+	c.Versions = versions
 	if len(data) == 0 {
 		return nil
 	}
@@ -70,14 +72,16 @@ func (c *Chain) Decode(data []byte) error {
 	flags := in.Byte()
 	c.Locked, c.Spilled = flags&flagLocked != 0, flags&flagSpilled != 0
 	if c.Locked {
-		c.Request, c.Intent = command.ReadRequest(&in), readVersion(&in)
+		c.Request = command.ReadRequest(&in)
+		c.Intent.read(&in)
 		c.Intent.Moves = flags&flagIntentMoves != 0
 	}
 	if flags&flagMoved != 0 {
 		c.Moved = topology.Stamp(in.Uint())
 	}
 	for in.Len() > 0 {
-		c.Versions = append(c.Versions, readVersion(&in))
+		c.Versions = append(c.Versions, Version{})
+		c.Versions[len(c.Versions)-1].read(&in)
 	}
 	return in.Err()
 }
@@ -112,8 +116,8 @@ func bit(set bool, flag byte) byte {
 	return 0
 }
 
-func readVersion(in *wire.Reader) Version {
-	return Version{Stamp: topology.Stamp(in.Uint()), Expires: topology.Stamp(in.Uint()), Row: in.Bytes()}
+func (v *Version) read(in *wire.Reader) {
+	v.Stamp, v.Expires, v.Row = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), in.Bytes()
 }
 
 func appendVersion(dst []byte, v Version) []byte {
@@ -152,22 +156,27 @@ func (c *Chain) lastChanged() (columns scan.Columns) {
 	if n < 2 || len(c.Versions[n-2].Row) == 0 || len(c.Versions[n-1].Row) == 0 {
 		return scan.AllColumns
 	}
-	old, now := wire.NewReader(c.Versions[n-2].Row), wire.NewReader(c.Versions[n-1].Row)
-	width := old.Count()
-	if now.Count() != width {
-		return scan.AllColumns
-	}
-	next := func(in *wire.Reader) []byte {
-		from := *in
-		types.SkipValue(in)
-		return from.Take(from.Len() - in.Len())
-	}
-	for i := range width {
-		if !bytes.Equal(next(&old), next(&now)) {
+	width, old, err := cutWidth(c.Versions[n-2].Row)
+	newWidth, now, newErr := cutWidth(c.Versions[n-1].Row)
+	for i := 0; i < width && err == nil && newErr == nil; i++ {
+		a, b := old, now
+		old, err = types.SkipValue(old)
+		now, newErr = types.SkipValue(now)
+		if !bytes.Equal(a[:len(a)-len(old)], b[:len(b)-len(now)]) {
 			columns |= scan.Column(i)
 		}
 	}
+	if width != newWidth || err != nil || newErr != nil {
+		return scan.AllColumns
+	}
 	return columns
+}
+
+// cutWidth returns how many values an encoded row has, and their bytes.
+func cutWidth(row []byte) (width int, values []byte, _ error) {
+	in := wire.NewReader(row)
+	width = in.Count()
+	return width, row[len(row)-in.Len():], in.Err()
 }
 
 // Add makes v the newest version.

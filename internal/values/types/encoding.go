@@ -2,6 +2,7 @@ package types
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"slices"
 
 	"shoal/internal/values/wire"
@@ -56,21 +57,33 @@ func ReadValue(r *wire.Reader) Value {
 	return Value{text: string(elems.Take(elems.Len() - r.Len())), word: int64(count), tag: int32(KindArray)}
 }
 
-// ReadText is ReadValue for a text, whose bytes it does not copy. It reads nothing if the value is of another kind.
-func ReadText(r *wire.Reader) (text []byte, isText bool) {
-	ahead := *r
-	if Kind(ahead.Byte()) != KindText {
-		return nil, false
+// CutText returns the text that some of AppendValue's bytes start with, uncopied, and what follows it. It reports
+// false for a value of another kind, or a malformed one.
+func CutText(data []byte) (text, rest []byte, isText bool) {
+	if len(data) < 2 || Kind(data[0]) != KindText {
+		return nil, data, false
 	}
-	*r = ahead
-	return r.Bytes(), true
+	length, n := binary.Uvarint(data[1:])
+	if n <= 0 || length > uint64(len(data)-1-n) {
+		return nil, data, false
+	}
+	return data[1+n:][:length], data[1+n:][length:], true
 }
 
-// SkipValue passes over what AppendValue wrote.
-func SkipValue(r *wire.Reader) {
-	if _, isText := ReadText(r); !isText {
-		ReadValue(r)
+// CutValue is ReadValue for the start of some bytes, and also returns what follows.
+func CutValue(data []byte) (_ Value, rest []byte, _ error) {
+	r := wire.NewReader(data)
+	value := ReadValue(&r)
+	return value, data[len(data)-r.Len():], r.Err()
+}
+
+// SkipValue is CutValue without the value.
+func SkipValue(data []byte) (rest []byte, err error) {
+	_, rest, isText := CutText(data)
+	if !isText {
+		_, rest, err = CutValue(data)
 	}
+	return rest, err
 }
 
 // AppendArgument is AppendValue for a message between nodes. It gives an array its length in bytes, so
