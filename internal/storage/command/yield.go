@@ -32,8 +32,9 @@ func Yields(command []byte) bool {
 func ReliesOn(command []byte, lost func(topology.Stamp) bool) bool {
 	switch kind, _ := KindOf(command); kind {
 	case Commit, Prepare:
+		// A mutation that has its old values is checked by those. Its Seen is the stamp of a stored row, which no retry would change.
 		change, err := DecodeChange(command)
-		return err == nil && slices.ContainsFunc(change.Mutations, func(m backend.Mutation) bool { return lost(m.Seen) })
+		return err == nil && slices.ContainsFunc(change.Mutations, func(m backend.Mutation) bool { return len(m.Old) == 0 && lost(m.Seen) })
 	case Write:
 		var envelope Envelope
 		return envelope.Reset(command) == nil && envelope.Checked > Unchecked && lost(envelope.Checked)

@@ -5,6 +5,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 func TestNoCommandYieldsWhoseStampLeavesItsRange(t *testing.T) {
@@ -32,5 +33,12 @@ func TestCommandsRelyOnTheSnapshotsThatTheyCompareWith(t *testing.T) {
 				t.Errorf("a %s is wrong about stamp %d", name, lost)
 			}
 		}
+	}
+}
+
+func TestARowThatWasWrittenAtALostStampCanBeReplaced(t *testing.T) {
+	upsert := Change{Kind: Commit, Mutations: []backend.Mutation{{Old: []types.Value{types.NewInt(1)}, Seen: 7}}}
+	if ReliesOn(upsert.Encode(nil), func(stamp topology.Stamp) bool { return stamp == 7 }) {
+		t.Error("a change that compares the row's values is refused for the row's stamp")
 	}
 }
