@@ -6,6 +6,6 @@
 
 **Fix.** It compares the backup's account with the cluster's, by the secret's hash, or in the same cluster by the user's id, which outlasts a new password. Where it cannot tell, it lists the grant as left out.
 
-**Not changed.** A whole restore still grants to an account that the new cluster already had under that name. It lists those whose secrets differ.
+A whole restore had the same bug, with an account that the new cluster already had. Both now judge the grants before any account is added, so an account that the restore itself adds needs no proof.
 
-**Test.** `TestADroppedTablesGrantsGoToNoLaterAccountOfTheSameName`.
+**Tests.** `TestADroppedTablesGrantsGoToNoLaterAccountOfTheSameName`, `TestAWholeRestoreGrantsNothingToAStrangerOfTheSameName`.

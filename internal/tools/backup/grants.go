@@ -33,24 +33,31 @@ func (m *Manifest) presentGrants(cluster []client.Definition) []client.Definitio
 	return slices.DeleteFunc(slices.Clone(cluster), func(d client.Definition) bool { return !isGrant(d) || !hasTable(m.Definitions, grantedRelation(d)) })
 }
 
-// restoreSettings leaves out the grants of accounts that the cluster lacks. A table that is restored over its namesake
-// keeps the grants of that, so that none comes back after it was revoked. It returns what the cluster's version cannot store,
-// and the grants that may be a namesake's.
-func (s *schemaMaker) restoreSettings(ctx context.Context, connection *pgx.Conn) (omitted []error, _ error) {
+// chooseSettings must run before the backup's accounts are added. A table that is restored over its namesake keeps the
+// grants of that, so that none comes back after it was revoked. It returns as omitted the grants that may be a namesake's.
+func (s *schemaMaker) chooseSettings(ctx context.Context, connection *pgx.Conn) (chosen []client.Definition, omitted []error, _ error) {
 	for _, d := range s.manifest.Definitions {
 		if d.Kind != client.Setting || d.Name == oldRetention || s.isPartial && isGrant(d) && hasTable(s.found, grantedRelation(d)) {
 			continue
 		}
-		if s.isPartial && isGrant(d) {
-			if isSame, err := s.manifest.hasSameGrantee(ctx, connection, d); errors.Is(err, errUnknownGrantee) {
+		if isGrant(d) {
+			if isOther, err := s.manifest.hasNamesake(ctx, connection, d); errors.Is(err, errUnknownGrantee) {
 				omitted = append(omitted, fmt.Errorf("%s: %w", d.Statement, err))
 				continue
 			} else if err != nil {
-				return nil, fmt.Errorf("%s: %w", d.Name, err)
-			} else if !isSame {
+				return nil, nil, fmt.Errorf("%s: %w", d.Name, err)
+			} else if isOther {
 				continue
 			}
 		}
+		chosen = append(chosen, d)
+	}
+	return chosen, omitted, nil
+}
+
+// restoreSettings leaves out the grants of accounts that the cluster lacks. It returns what the cluster's version cannot store.
+func restoreSettings(ctx context.Context, connection *pgx.Conn, settings []client.Definition) (omitted []error, _ error) {
+	for _, d := range settings {
 		_, err := connection.Exec(ctx, d.Statement)
 		switch code := client.Code(err); {
 		case err == nil, code == pgerrcode.UndefinedObject && isGrant(d):
@@ -71,9 +78,9 @@ type accounts struct {
 
 var errUnknownGrantee = errors.New("the backup does not show that the cluster's account of that name is the same one")
 
-// hasSameGrantee reports whether a grant is for PUBLIC, or for the very account that the backup's cluster had.
-// A secret shows that anywhere, since each is random or salted. A user's id shows it only in the same cluster.
-func (m *Manifest) hasSameGrantee(ctx context.Context, connection *pgx.Conn, grant client.Definition) (bool, error) {
+// hasNamesake reports whether the cluster has an account under a grant's name that is not the one of the backup's cluster.
+// A secret shows an account anywhere, since each is random or salted. A user's id shows it only in the same cluster.
+func (m *Manifest) hasNamesake(ctx context.Context, connection *pgx.Conn, grant client.Definition) (bool, error) {
 	parsed, err := pg.Parse(grant.Statement)
 	if err != nil {
 		return false, err
@@ -83,7 +90,7 @@ func (m *Manifest) hasSameGrantee(ctx context.Context, connection *pgx.Conn, gra
 		name = grantee.GetRoleSpec().GetRolename()
 	}
 	if name == "" {
-		return true, nil
+		return false, nil
 	}
 	var cluster, present string
 	if err := connection.QueryRow(ctx, "SELECT cluster_id, shoal.export_accounts() FROM shoal.cluster").Scan(&cluster, &present); err != nil {
@@ -98,9 +105,9 @@ func (m *Manifest) hasSameGrantee(ctx context.Context, connection *pgx.Conn, gra
 	isSameToken := token != nil && oldToken != nil && token.Hash == oldToken.Hash
 	switch {
 	case (user == nil || isSameUser) && (token == nil || isSameToken):
-		return isSameUser || isSameToken, nil
+		return false, nil
 	case m.Accounts == "" || cluster != m.Cluster:
 		return false, errUnknownGrantee
 	}
-	return false, nil
+	return true, nil
 }

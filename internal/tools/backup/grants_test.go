@@ -34,6 +34,17 @@ func TestADroppedTablesGrantsGoToNoLaterAccountOfTheSameName(t *testing.T) {
 	}
 }
 
+func TestAWholeRestoreGrantsNothingToAStrangerOfTheSameName(t *testing.T) {
+	t.Parallel()
+	c, to := nodetest.Start(t, 1), nodetest.Start(t, 1)
+	mustRun(t, c.Connect(0), "CREATE TABLE notes (n int)", "CREATE USER ann PASSWORD 'a'", "CREATE USER bob PASSWORD 'b'", "GRANT SELECT ON notes TO ann, bob")
+	mustRun(t, to.Connect(0), "CREATE USER ann PASSWORD 'a'")
+	_, err := backup.Restore(t.Context(), client.Target{to.SQLURL(0)}, backUp(t, c), backup.Options{})
+	if got := valueOf(t, to.Connect(0), allGrants); got != "notes bob" || err == nil || !strings.Contains(err.Error(), "TO ann") {
+		t.Errorf("the grants are %q: %v", got, err)
+	}
+}
+
 func TestARestoreBringsBackNoRevokedGrantAndNoneOfAMissingUser(t *testing.T) {
 	t.Parallel()
 	c := nodetest.Start(t, 1)

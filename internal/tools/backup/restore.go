@@ -54,6 +54,10 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 		if manifest.Withheld, err = restoreRetentions(ctx, connection, manifest); err != nil {
 			return err
 		}
+		settings, doubtful, err := schema.chooseSettings(ctx, connection)
+		if err != nil {
+			return err
+		}
 		if manifest.Accounts != "" && !options.NoUsers && !isPartial {
 			if err := connection.QueryRow(ctx, "SELECT shoal.import_accounts($1)", manifest.Accounts).Scan(&manifest.KeptAccounts); client.IsRefusal(err) {
 				omitted = append(omitted, fmt.Errorf("the users and tokens: %w", err))
@@ -61,8 +65,8 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 				return err
 			}
 		}
-		unset, err := schema.restoreSettings(ctx, connection)
-		omitted = append(omitted, unset...)
+		unset, err := restoreSettings(ctx, connection, settings)
+		omitted = slices.Concat(omitted, doubtful, unset)
 		return err
 	}))
 	if err == nil {
