@@ -11,6 +11,7 @@ import (
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
 
@@ -43,8 +44,8 @@ func unhide(snapshot backend.Snapshot, id catalog.TableID) backend.Snapshot {
 }
 
 // queryHidden runs the query of a DELETE over what its table's retention hides, since a longer one would bring that back.
-// If the condition reads other hidden rows, a row must match both without them, as it does for the rest of the statement, and with them.
-// Otherwise it would go for lacking a partner that is only hidden.
+// Such a row is judged as if nothing were hidden. But a limit or an aggregate over hidden rows picks others than it does for
+// the rest of the statement, so then a row must also match without them.
 func (c *change) queryHidden(x *execution, emit func([][]types.Value) error) error {
 	shown := x.storedEnv(nil).Snapshot
 	hides := func(id catalog.TableID) bool {
@@ -55,9 +56,9 @@ func (c *change) queryHidden(x *execution, emit func([][]types.Value) error) err
 		return nil
 	}
 	for _, p := range c.kept {
-		// A statement that has started again has one result of each, so nothing would confirm a match.
+		// A statement that has started again has one result of each, which lacks the hidden rows.
 		if c.query == c.keeping && slices.ContainsFunc(p.tables, func(table *catalog.Table) bool { return hides(table.ID) }) {
-			return nil
+			return sqlstate.LostConflict()
 		}
 	}
 	var consulted []catalog.TableID
@@ -66,14 +67,14 @@ func (c *change) queryHidden(x *execution, emit func([][]types.Value) error) err
 			consulted = append(consulted, scan.Table.ID)
 		}
 	}}.WalkNode(c.query.logical)
-	withoutHidden := c.overHidden(shown.Cutoff(c.Table.ID), nil)
-	if consulted == nil {
-		return x.query(withoutHidden, emit)
+	withHidden := c.overHidden(shown.Cutoff(c.Table.ID), consulted)
+	if !c.summarizes(consulted) {
+		return x.query(withHidden, emit)
 	}
 	// A row starts with a rejected reading's key, or with a sensor and a window.
 	type match [catalog.ValueColumn + 1]types.Value
 	matches := map[match]bool{}
-	err := x.query(withoutHidden, func(rows [][]types.Value) error {
+	err := x.query(c.overHidden(shown.Cutoff(c.Table.ID), nil), func(rows [][]types.Value) error {
 		for _, row := range rows {
 			matches[match(row)] = true
 		}
@@ -82,9 +83,28 @@ func (c *change) queryHidden(x *execution, emit func([][]types.Value) error) err
 	if err != nil || len(matches) == 0 {
 		return err
 	}
-	return x.query(c.overHidden(shown.Cutoff(c.Table.ID), consulted), func(rows [][]types.Value) error {
+	return x.query(withHidden, func(rows [][]types.Value) error {
 		return emit(slices.DeleteFunc(slices.Clone(rows), func(row []types.Value) bool { return !matches[match(row)] }))
 	})
+}
+
+// summarizes reports whether a part of a DELETE's condition may give rows that depend on several rows of some tables.
+func (c *change) summarizes(tables []catalog.TableID) (found bool) {
+	reads := plan.Visitor{Node: func(n plan.Node) {
+		switch n := n.(type) {
+		case *plan.Scan:
+			found = found || slices.Contains(tables, n.Table.ID) && n.Columns[0].ID != c.Target
+		case *plan.WithScan:
+			found = found || tables != nil
+		}
+	}}
+	plan.Visitor{Node: func(n plan.Node) {
+		switch n.(type) {
+		case *plan.Limit, *plan.Aggregate, *plan.Window, *plan.DistinctOn, *plan.GapFill:
+			reads.WalkNode(n)
+		}
+	}}.WalkNode(c.query.logical)
+	return found
 }
 
 // overHidden returns the query of a DELETE with its target narrowed to what is below a cutoff. Its other scans see the hidden rows of just some tables.

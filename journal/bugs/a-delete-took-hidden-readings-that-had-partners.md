@@ -8,6 +8,7 @@
 
 **Not chosen.** The third pass alone: deleting the ten oldest readings would take ten shown and ten hidden ones. Refusing where the two differ: some rows are hidden at all times, so a nightly clean-up would always fail.
 
-**Not changed.** A hidden row that matches only by a hidden partner stays, as in 0.5.0, and a longer retention shows it again. So do hidden rejected readings if their `DELETE` has started again after a conflict, and reads hidden rows in a part that then runs only once. No test covers that.
+**What that left.** A hidden row that matched only by a hidden partner stayed, and a longer retention showed it again. The objection to the third pass alone holds only for a limit, an aggregate or a window, so now only those need both passes.
+Hidden rejected readings also stayed if their `DELETE` had started again after a conflict, and read hidden rows in a part that then runs only once. That now fails with `40001`, which no test covers.
 
 **Tests.** `TestALongerRetentionBringsBackNothingThatWasDeleted`, `TestADeleteSparesHiddenReadingsWhosePartnersInAWithAreHiddenToo`.
