@@ -41,3 +41,8 @@ These times are for 300,000 short strings in one process on a shared machine, wi
 | `~ '\yseal\y'`, beyond ASCII | 151 to 166 | 394 to 404 |
 
 Ignoring case, each spelled-out class takes 4 to 20 ms to compile, since Go folds it a character at a time. So those have the lower limit of 64.
+
+## Is an old view's result wrong?
+
+It stood among the known wrong answers for a while. But the manual of 0.5.0 defined both results, so an old view gives what its author was promised, and
+changing that at an upgrade would be the wrong answer. Refusing it would stop dashboards, and shut frozen buckets in. So it stays as it is, as a rule of the upgrade.

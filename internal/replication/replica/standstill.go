@@ -16,6 +16,7 @@ import (
 // Machine is the part of life.Lives that looks for such a restore.
 type Machine interface {
 	StoodStill(length time.Duration)
+	WasStopped(length time.Duration) bool
 	Age() time.Duration
 	PeerTimer(topology.NodeID) life.PeerTimer
 	KeepPeerTimer(topology.NodeID, life.PeerTimer)
@@ -82,12 +83,15 @@ func (h *Host) greetKeepers() {
 	}
 }
 
-// readTimer takes any long gap between steps for a restore that has put the timer forward.
+// readTimer takes any long gap between steps, unless a signal has ended it, for a restore that has put the timer forward.
 func (h *Host) readTimer() {
 	last := h.now
 	if h.now = h.scheduler.Now(); h.now > max(last, h.beat.wakeAt)+time.Second && h.beat.wakeAt != 0 && !h.stopped {
-		if h.doubtMemory(); h.config.Machine != nil {
-			h.config.Machine.StoodStill(h.now - last)
+		if machine := h.config.Machine; machine == nil {
+			h.doubtMemory()
+		} else if !machine.WasStopped(h.now - last) {
+			h.doubtMemory()
+			machine.StoodStill(h.now - last)
 		}
 	}
 	h.readLife()

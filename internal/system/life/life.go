@@ -23,14 +23,20 @@ type ID uint64
 // Standstill is how long a node may stand still, for no reason that it knows of, and keep its life.
 const Standstill = 10 * time.Second
 
+// How long to wait for a SIGCONT to reach the program once it runs again. A node that was not stopped loses that time too.
+const (
+	signalPatience      = 500 * time.Millisecond
+	briefSignalPatience = 50 * time.Millisecond
+)
+
 // Machine is what a node can see of the machine around it.
 type Machine interface {
 	// Uptime is monotonic, and goes on while the process is down.
 	Uptime() time.Duration
 	// Generation changes when a hypervisor says that it has restored the machine. It is 0 if none would say so.
 	Generation() uint64
-	// Continued reports whether a SIGCONT has come since an Uptime. It may wait briefly for one that is on its way.
-	Continued(since time.Duration) bool
+	// Continued reports whether a SIGCONT has come since an Uptime. It may wait with some patience for one that is on its way.
+	Continued(since, patience time.Duration) bool
 }
 
 // layoutVersion names the layout of Memory. A program takes any other for memory that was lost.
@@ -129,9 +135,14 @@ func (l *Lives) StoodStill(length time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	// Each part reports the same standstill, some a little later than others.
-	if late := l.Machine.Uptime() - length/2; l.renewedAt < late && !l.Machine.Continued(late) {
+	if late := l.Machine.Uptime() - length/2; l.renewedAt < late && !l.Machine.Continued(late, signalPatience) {
 		l.renewLocked(fmt.Sprintf("it stood still for %v, as a machine does that is restored with its memory", length.Round(time.Second)))
 	}
+}
+
+// WasStopped reports whether a signal has ended a standstill of some length that is just over. It was then no restore.
+func (l *Lives) WasStopped(length time.Duration) bool {
+	return l.Machine.Continued(l.Machine.Uptime()-length/2, briefSignalPatience)
 }
 
 // Age is how long the memory has been in use. Unlike a process's timer, it lets peers compare times across a restart.

@@ -18,9 +18,9 @@ type testMachine struct {
 	generation          uint64
 }
 
-func (m *testMachine) Uptime() time.Duration              { return m.uptime }
-func (m *testMachine) Generation() uint64                 { return m.generation }
-func (m *testMachine) Continued(since time.Duration) bool { return m.continuedAt >= since }
+func (m *testMachine) Uptime() time.Duration                 { return m.uptime }
+func (m *testMachine) Generation() uint64                    { return m.generation }
+func (m *testMachine) Continued(since, _ time.Duration) bool { return m.continuedAt >= since }
 
 func open(memory *Memory, machine Machine, inherited ID) *Lives {
 	return Open(Config{Memory: memory, Machine: machine, Inherited: Heritage{ID: inherited}, Random: rand.Uint64, Logger: slog.New(slog.DiscardHandler)})
@@ -102,13 +102,13 @@ func TestANewGenerationEndsALifeEvenWhileTheProcessIsDown(t *testing.T) {
 func TestAProcessSeesItsSIGCONT(t *testing.T) {
 	machine := openLinux(filepath.Join(t.TempDir(), "absent"))
 	since := machine.Uptime()
-	if machine.Continued(since) || machine.Generation() != 0 {
+	if machine.Continued(since, signalPatience) || machine.Generation() != 0 {
 		t.Fatal("it saw what has not happened")
 	}
 	if err := unix.Kill(os.Getpid(), unix.SIGCONT); err != nil {
 		t.Fatal(err)
 	}
-	for deadline := time.Now().Add(time.Minute); !machine.Continued(since); {
+	for deadline := time.Now().Add(time.Minute); !machine.Continued(since, signalPatience); {
 		if time.Now().After(deadline) {
 			t.Fatal("the signal went unseen")
 		}

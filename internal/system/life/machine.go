@@ -15,9 +15,6 @@ import (
 // ThisMachine returns the Machine that the process runs on.
 var ThisMachine = sync.OnceValue(func() Machine { return openLinux("/dev/vmclock0") })
 
-// signalDelay is how long a SIGCONT may take to reach the program once it runs again.
-const signalDelay = 500 * time.Millisecond
-
 type linux struct {
 	// generation lies in the hypervisor's page, or else stays 0.
 	generation *atomic.Uint64
@@ -44,8 +41,8 @@ func (*linux) Uptime() time.Duration {
 
 func (m *linux) Generation() uint64 { return m.generation.Load() }
 
-func (m *linux) Continued(since time.Duration) bool {
-	for deadline := m.Uptime() + signalDelay; m.continuedAt.Load() < int64(since); time.Sleep(time.Millisecond) {
+func (m *linux) Continued(since, patience time.Duration) bool {
+	for deadline := m.Uptime() + patience; m.continuedAt.Load() < int64(since); time.Sleep(time.Millisecond) {
 		if m.Uptime() > deadline {
 			return false
 		}

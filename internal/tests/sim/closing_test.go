@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -173,6 +174,30 @@ func TestSnapshotsKeepTheirAnswersWhenVotersAreKilledAgainAsTheyStart(t *testing
 	})
 	if lost > 0 {
 		t.Errorf("%d snapshots were lost", lost)
+	}
+}
+
+func TestASnapshotOutlastsVotersThatAreStoppedAndContinuedWithAWriteInFlight(t *testing.T) {
+	for _, other := range []topology.NodeID{2, 3} {
+		stage(t, 7, func(s *scene) {
+			server := s.node(4).server
+			var op *operation
+			var snapshot backend.Snapshot
+			older, during := s.loseInStall(0, func() func() {
+				s.after(3*time.Second, s.pauseNode(s.node(1)))
+				s.after(3*time.Second, s.pauseNode(s.node(other)))
+				s.clients.sleep(time.Second)
+				s.expect("a snapshot", func() (err error) {
+					op, snapshot, err = s.takeSnapshot(server)
+					return err
+				})
+				return func() {}
+			})
+			s.expect("reads from before and during the pause", func() error {
+				_, err := s.read(server, op, &backend.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Point(deviceKey(1))}}, question{page: deviceCount})
+				return errors.Join(older, during, err)
+			})
+		}, func(s *setup) { s.keepers = 5 })
 	}
 }
 

@@ -17,7 +17,7 @@ func (m *machine) Uptime() time.Duration { return m.base + m.server.Now() }
 
 func (*machine) Generation() uint64 { return 0 }
 
-func (m *machine) Continued(since time.Duration) bool { return m.continuedAt >= since }
+func (m *machine) Continued(since, _ time.Duration) bool { return m.continuedAt >= since }
 
 // openLives goes on with the node's life, unless its memory was lost.
 func (s *server) openLives() {
