@@ -103,6 +103,7 @@ func NewServer(config Config) *Server {
 	mux.HandleFunc("GET /ready", a.serveReady)
 	mux.Handle("POST /refused", a.require(catalog.IngestRole, a.serveRefused))
 	mux.Handle("GET /destination", a.require(catalog.IngestRole, a.serveDestination))
+	mux.Handle("PUT /claims", a.require(catalog.IngestRole, a.serveClaims))
 	mux.Handle("/query", a.require(catalog.AnyRole, serveInfluxQuery))
 	mux.Handle("GET /metrics", a.guard(catalog.ReadRole, config.Monitor.Metrics().ServeHTTP))
 	mux.Handle("GET /debug/pprof/", a.guard(catalog.AdminRole, pprof.Index))

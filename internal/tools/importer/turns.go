@@ -2,14 +2,18 @@ package importer
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+
+	"shoal/internal/tools/vocabulary"
 )
 
-// Whatever its heading, a column of whole numbers may say which device a row is from. The rows show it in one of two ways.
+// Whatever its heading, a column of whole numbers may say which device a row is from. The rows show it by taking turns, or by starting again.
+// Turns are enough under an unknown heading. Under that of a measurement, the devices' values must differ too.
 
 const (
 	// leastTurns is how many rows each of its numbers must have, and mostDevices bounds the numbers.
@@ -35,8 +39,15 @@ func (l *layout) checkTurns() error {
 	d := deviceRows{rows: slices.DeleteFunc(slices.Clone(l.sample), func(r *row) bool { return l.identity(r) != first })}
 	d.times = sync.OnceValue(func() []int64 { return l.timesOf(d.rows) })
 	d.numbers = sync.OnceValue(func() map[int][]float64 { return d.parse(l.values[:min(len(l.values), mostCompared)]) })
+	// Beside nothing but other such columns, one that goes round is a signal like them.
+	hasMeasurement := sync.OnceValue(func() bool {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(d.numbers())), func(column int) bool {
+			return !d.takeTurns(d.groupsBy(column)) && variation(d.numbers()[column], d.all()) > 0
+		})
+	})
 	for _, column := range l.values {
-		if groups := d.groupsBy(column); groups != nil && (d.takeTurns(column, groups) || d.startAgain(groups)) {
+		groups := d.groupsBy(column)
+		if d.takeTurns(groups) && (!vocabulary.HeadsMeasurements(l.headings[column]) && hasMeasurement() || d.differ(column, groups)) || groups != nil && d.startAgain(groups) {
 			return fmt.Errorf("the column %[1]q seems to tell devices apart, whose readings would become one sensor; give --column device=%[1]q, or name the sensors with --sensor-columns", l.headings[column])
 		}
 	}
@@ -78,8 +89,10 @@ func (d *deviceRows) groupsBy(column int) (groups [][]int) {
 	return groups
 }
 
-// takeTurns reports whether no group misses two rounds, and some sensor is much steadier within the groups than across them.
-func (d *deviceRows) takeTurns(column int, groups [][]int) bool {
+func (d *deviceRows) all() []int { return where(len(d.rows), func(int) bool { return true }) }
+
+// takeTurns reports whether there are groups, and none misses two rounds.
+func (d *deviceRows) takeTurns(groups [][]int) bool {
 	for _, rows := range groups {
 		earlier := -1
 		for _, row := range append(slices.Clip(rows), len(d.rows)) {
@@ -89,7 +102,12 @@ func (d *deviceRows) takeTurns(column int, groups [][]int) bool {
 			earlier = row
 		}
 	}
-	all := where(len(d.rows), func(int) bool { return true })
+	return groups != nil
+}
+
+// differ reports whether some sensor is much steadier within a column's groups than across them.
+func (d *deviceRows) differ(column int, groups [][]int) bool {
+	all := d.all()
 	for sensor, values := range d.numbers() {
 		var within float64
 		for _, rows := range groups {

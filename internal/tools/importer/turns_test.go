@@ -13,3 +13,12 @@ func TestDevicesTakeTurnsAlsoIfTheirNumbersHaveAPoint(t *testing.T) {
 	}
 	expect(t, "", reading{file, "!seems to tell devices apart", nil})
 }
+
+func TestTurnsUnderAnUnknownHeadingAreInDoubtHoweverAlikeTheValuesAre(t *testing.T) {
+	t.Parallel()
+	file := "time,Anlage,temp\n"
+	for i := range 12 {
+		file += fmt.Sprintf("%d,%d,20.%d\n", 1710324000+i, i%2+1, i*7%10)
+	}
+	expect(t, "", reading{file, `!give --column device="Anlage"`, nil})
+}

@@ -43,7 +43,7 @@ func TestAnEqualMessageUnderAReusedIDIsNoRepeat(t *testing.T) {
 func TestAMessageThatIsResentOnOneConnectionIsSavedAndAcknowledgedOnce(t *testing.T) {
 	config := &Config{Table: "readings", Topics: []string{"+/+/+"}}
 	topics, _ := parseTopics(config)
-	q := newQueue(&intake{topics: topics, format: &jsonFormat{Config: config, topics: topics}})
+	q := newQueue(&intake{topics: topics, format: newJSONFormat(config, topics)})
 	send := func(isResent bool) {
 		q.add(&message{topic: "p/l/d", payload: []byte(`{"parts": 1}`), packetID: 1, isResent: isResent})
 	}

@@ -194,7 +194,7 @@ func BenchmarkJSON(b *testing.B) {
 		b.Run(shape[0], func(b *testing.B) {
 			config := &Config{Table: "readings", Topics: []string{"+/+/+"}}
 			topics, _ := parseTopics(config)
-			format, messages := &jsonFormat{Config: config, topics: topics}, make([]message, 1000)
+			format, messages := newJSONFormat(config, topics), make([]message, 1000)
 			for i := range messages {
 				messages[i] = message{topic: fmt.Sprint("p/l/d", i), payload: []byte(shape[1]), arrived: time.Now().UnixNano()}
 			}

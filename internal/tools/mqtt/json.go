@@ -38,6 +38,10 @@ type jsonFormat struct {
 	decoding
 }
 
+func newJSONFormat(config *Config, topics *topics) *jsonFormat {
+	return &jsonFormat{Config: config, topics: topics, memory: newMemory()}
+}
+
 // decoding is the state of one message.
 type decoding struct {
 	m   *message

@@ -21,7 +21,7 @@ func decoded(t *testing.T, keys Keys, topic string, payloads ...string) string {
 	t.Helper()
 	config := &Config{Table: "readings", Topics: []string{"{plant}/{line}/{device}/{sensor}"}, Keys: keys}
 	topics, _ := parseTopics(config)
-	format := &jsonFormat{Config: config, topics: topics}
+	format := newJSONFormat(config, topics)
 	var out batch
 	for _, payload := range payloads {
 		payload = strings.NewReplacer(`"@"`, `"2024-03-13T10:00:00Z"`, `"@1"`, `"2024-03-13T10:00:01Z"`, "@1", fmt.Sprint(at+1), "@", fmt.Sprint(at)).Replace(payload)
@@ -241,7 +241,7 @@ func TestReadingsInDoubtAreKeptWithTheirCauseAlsoAfterARestart(t *testing.T) {
 func TestAMessageWhoseTimesCountFromItsArrivalIsKeptApartIfItMayBeARepeat(t *testing.T) {
 	config := &Config{Table: "readings", Topics: []string{"+/+/+", "p/#"}}
 	topics, _ := parseTopics(config)
-	q := newQueue(&intake{topics: topics, format: &jsonFormat{Config: config, topics: topics}})
+	q := newQueue(&intake{topics: topics, format: newJSONFormat(config, topics)})
 	q.expectGivenTwins()
 	for id := range uint16(2) {
 		q.add(&message{topic: "p/l/d", payload: []byte(`[{"n": "a", "t": -60, "v": 1}]`), packetID: id + 1})
@@ -249,4 +249,46 @@ func TestAMessageWhoseTimesCountFromItsArrivalIsKeptApartIfItMayBeARepeat(t *tes
 	if got := q.batches[0].deliveries; !slices.Equal([]int64{got[0].doubtful, got[1].doubtful}, []int64{0, anyTime}) {
 		t.Errorf("got %+v", got)
 	}
+}
+
+func TestAValueBesideAFailureIsNotGood(t *testing.T) {
+	expectDecoded(t, Keys{}, "p/l/d/a", [][]string{
+		{`{"value": 0, "ts": @, "success": false}`, "a=0 bad!; a.quality='Bad'"},
+		{`{"value": 0, "ts": @, "error": true}`, "a=0 bad!; a.quality='Bad'"},
+		{`{"value": 0, "ts": @, "quality": "Good", "hasError": true}`, "a=0 status!; a.hasError=1 status!; a.quality='Good' status!; a.hasError.quality='Good' status!"},
+		{`{"value": 1, "ts": @, "success": true}`, "a=1; a.quality='Good'"},
+		{`{"value": 0, "ts": @, "success": 0}`, "a=0 status!; a.success=0 status!"},
+		{`{"value": 0, "ts": @, "valid": "false"}`, "a=0 status!; a.valid='false' status!"},
+		{`{"value": 0, "ts": @, "error": "no reply"}`, "a=0 status!; a.error='no reply' status!"},
+		{`{"value": 0, "ts": @, "error": {"code": 2}}`, "a.error.code=2 status!; a=0 status!"},
+		{`{"value": 1, "ts": @, "error": 0.25}`, `{"value": 2, "ts": @1, "error": null, "err": 0, "fault": ""}`, "a=1; a.error=0.25; a=2 +1; a.err=0 +1; a.fault='' +1"},
+	}...)
+	expectDecoded(t, Keys{}, "p/l/d", []string{`{"rpm": 0, "error": true, "ts": @}`, "rpm=0; error=1"})
+}
+
+func TestTextUnderAnUnknownKeyMayTellDevicesApart(t *testing.T) {
+	one, other := `{"Anlage": "Nord", "a": 4, "ts": @}`, `{"Anlage": "Süd", "a": 5, "ts": @1}`
+	expectDecoded(t, Keys{}, "p/l/d", [][]string{
+		{one, other, "Anlage='Nord'; a=4; Anlage,Anlage=Süd='Süd' +1 name!; a,Anlage=Süd=5 +1 name!"},
+		{`{"Anlage": "x", "data": {"a": 4}, "ts": @}`, `{"Anlage": "y", "data": {"a": 5}, "ts": @1}`, "a=4; Anlage='x'; a,Anlage=y=5 +1 name!; Anlage='y' +1"},
+		{`{"Anlage": "x", "Ton": "c", "ts": @}`, `{"Anlage": "y", "Ton": "c", "ts": @1}`, "Anlage='x'; Ton='c'; Anlage,Anlage=y,Ton=c='y' +1 name!; Ton,Anlage=y,Ton=c='c' +1 name!"},
+		{`{"Gruss": "x", "ts": @}`, `{"Gruss": "y", "ts": @1}`, "Gruss='x'; Gruss='y' +1"},
+		{`{"Tor": "open", "last_event": "x", "u": "1.5 V", "n": "7", "a": 4, "ts": @}`, `{"Tor": "ajar", "last_event": "y", "u": "1.6 V", "n": "8", "a": 5, "ts": @1}`, `{"Tor": "stuck", "a": 6, "ts": @1}`,
+			"Tor='open'; last_event='x'; u='1.5 V'; n='7'; a=4; Tor='ajar' +1; last_event='y' +1; u='1.6 V' +1; n='8' +1; a=5 +1; Tor='stuck' +1; a=6 +1"},
+	}...)
+	expectDecoded(t, Keys{Sensors: []string{"Anlage"}}, "p/l/d", []string{one, other, "Anlage='Nord'; a=4; Anlage='Süd' +1; a=5 +1"})
+	expectDecoded(t, Keys{Named: map[string]string{"device": "Anlage"}}, "p/l/d", []string{one, other, "Nord/a=4; Süd/a=5 +1"})
+}
+
+func TestASensorKeepsItsDeviceWhenTheStateIsLost(t *testing.T) {
+	r := newRig(t, "json", "+/+/+")
+	client := r.mustStart()
+	client.Send("p/l/d", `{"ts": 1710324000, "moteid": 1, "a": 4}`)
+	r.await(everything, "p/l/d a 0 4", "p/l/d moteid 0 1")
+	r.mustStop()
+	r.config.StateDir = t.TempDir()
+	r.mustStart()
+	client.Send("p/l/d", `{"ts": 1710324001, "moteid": 2, "a": 85}`)
+	client.Send("p/l/d", `{"ts": 1710324002, "moteid": 1, "a": 5}`)
+	r.await(everything, "p/l/d a 0 4", "p/l/d a 2 5", "p/l/d a,moteid=2 1 doubtful name:85", "p/l/d moteid 0 1", "p/l/d moteid 2 1", "p/l/d moteid,moteid=2 1 doubtful name:2")
 }

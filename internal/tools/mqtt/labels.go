@@ -2,12 +2,11 @@ package mqtt
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
 	"strconv"
-	"time"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
@@ -37,9 +36,11 @@ func (f *jsonFormat) readLabels(o *object) {
 			}
 		case m.role == readingKey && m.word.namesSource && m.value.IsObject():
 			f.readEnvelope(o, m)
-		case m.role == readingKey && (m.word.textIdentifies || o.hasValue) && o.mayIdentify(m) && !f.isMeasured(o, m):
+		case m.role == readingKey && o.mayIdentify(m) && !f.isMeasured(o, m):
 			m.isLabel = true
-			o.addLabel(m.key, m.value.String())
+			if m.word.textIdentifies || !slices.ContainsFunc(o.labels, m.standsIn) {
+				o.addLabel(m.key, m.value.String())
+			}
 			if m.word.plain == "nodeid" && o.hasValue {
 				m.role = ignoredKey
 			} else if m.value.Type == gjson.String && o.hasValue && !m.word.textIdentifies {
@@ -49,16 +50,18 @@ func (f *jsonFormat) readLabels(o *object) {
 	}
 }
 
-// isMeasured reports whether a key has had a number with a fraction, and so names nothing.
+// isMeasured reports whether a key has had a number with a fraction, or an unknown one a state such as "ON", and so names nothing.
 func (f *jsonFormat) isMeasured(o *object, m *member) bool {
-	if m.value.Type != gjson.Number {
+	isText := m.value.Type == gjson.String
+	if isText && (o.hasValue || m.word.textIdentifies) {
 		return false
 	}
-	hadFraction := mix(xxhash.Sum64String(m.key), hashNames(f.Table, &o.names))
-	if m.value.Num != math.Trunc(m.value.Num) {
-		return f.memory.agrees(hadFraction, 0)
+	wasMeasured := mix(xxhash.Sum64String(m.key), hashNames(f.Table, &o.names))
+	if m.value.Num != math.Trunc(m.value.Num) || isText && f.judge(m.value.Str).isState {
+		f.memory.note(wasMeasured)
+		return true
 	}
-	return f.memory.knows(hadFraction)
+	return f.memory.knows(wasMeasured)
 }
 
 // suspectTime notes a key below another that may give the time, unless a flag has made it a reading.
@@ -76,14 +79,14 @@ func (f *jsonFormat) readEnvelope(o *object, envelope *member) {
 		case m.word.role == timeKey && !envelope.word.namesSource && f.mayGiveOtherTime(&m):
 			f.suspectTime(path)
 		case m.word.role == ignoredKey || value.Num != math.Trunc(value.Num):
-		case (flat.mayIdentify(&m) || areLabels && value.Type == gjson.String && !m.word.isLoose) && !f.wordOf(path).isSensor:
+		case (flat.mayIdentify(&m) && !f.isMeasured(o, &member{key: path, word: m.word, value: value}) || areLabels && value.Type == gjson.String && !m.word.isLoose) && !f.wordOf(path).isSensor:
 			o.addLabel(path, value.String())
 		}
 		return true
 	})
 }
 
-// mayIdentify goes by the key's word. Beside a value it needs none: there any text may, and a number too if nothing names the sensor.
+// mayIdentify is true of any text, unless its key is known to hold other things. A number needs a word for it, or a value beside it whose sensor nothing names.
 func (o *object) mayIdentify(m *member) bool {
 	isNameless := o.hasValue && o.names[sensorName] == ""
 	switch {
@@ -95,7 +98,7 @@ func (o *object) mayIdentify(m *member) bool {
 		return false
 	case m.word.textIdentifies:
 		return true
-	case !o.hasValue || isWrittenDate(m.value.Str):
+	case !o.hasValue && m.word.headsStates, isWrittenDate(m.value.Str):
 		return false
 	}
 	return isNameless || !isNumeral(m.value.Str)
@@ -115,13 +118,26 @@ func (f *jsonFormat) checkLabels(s *scope, fields []member) *doubt {
 	for _, l := range s.labels {
 		key, value := mix(owner, xxhash.Sum64String(l.key)), xxhash.Sum64String(l.value)
 		for i := range fields {
-			if field := &fields[i]; !field.isLabel && !f.memory.agrees(mix(key, xxhash.Sum64String(field.key)), value) {
+			if field := &fields[i]; !field.isOwnLabel(l) && !f.memory.claim(mix(key, xxhash.Sum64String(field.key)), value) {
+				if f.memory.isFull() {
+					return newDoubt(doubtfulName, l.key, "the key %.100[1]q may tell devices or sensors apart, and there are too many to tell; give --key device=%.100[1]s or --sensor-keys %.100[1]s")
+				}
 				return newDoubt(doubtfulName, l.key, "the key %.100[1]q is %.100[2]q, and was something else beside the same sensor, so it may tell devices or sensors apart; "+
 					"give --key device=%.100[1]s, --key sensor=%.100[1]s, or --sensor-keys %.100[1]s if it is only a reading", l.value)
 			}
 		}
 	}
 	return nil
+}
+
+// standsIn reports whether a member is the one of an envelope from which a label was taken.
+func (m *member) standsIn(l label) bool {
+	return l.value == m.value.Str && strings.HasSuffix(l.key, "."+m.key)
+}
+
+// isOwnLabel reports whether a field only repeats what a label says. One under an unknown key may be a reading of what another label names.
+func (m *member) isOwnLabel(l label) bool {
+	return m.isLabel && (m.key == l.key || m.word.textIdentifies)
 }
 
 // labelledName is that of a reading which is set aside for its name. Rejected readings with equal names, times and values would be one.
@@ -152,52 +168,4 @@ func mix(one, other uint64) uint64 {
 	binary.LittleEndian.PutUint64(both[:], one)
 	binary.LittleEndian.PutUint64(both[8:], other)
 	return xxhash.Sum64(both[:])
-}
-
-const (
-	memoryFile = "labels"
-	// mostAnswers bounds a memory, to about 100 MB. Each adds pausePerAnswer to the time between two files.
-	mostAnswers, pausePerAnswer = 1 << 22, 20 * time.Microsecond
-)
-
-// memory holds what earlier messages have shown, as the hashes of a question and its answer. It outlasts the run.
-type memory struct {
-	answers    map[uint64]uint64
-	hasChanged bool
-	listedAt   time.Time
-}
-
-// agrees takes the first answer to a question, and reports whether a later one equals it. Once it is full, it has no answer to a new one.
-func (m *memory) agrees(question, answer uint64) bool {
-	first, isKnown := m.answers[question]
-	if isKnown || len(m.answers) == mostAnswers {
-		return !isKnown || first == answer
-	}
-	if m.answers == nil {
-		m.answers = map[uint64]uint64{}
-	}
-	m.answers[question], m.hasChanged = answer, true
-	return true
-}
-
-func (m *memory) knows(question uint64) bool {
-	_, isKnown := m.answers[question]
-	return isKnown
-}
-
-func (m *memory) forget(question uint64) {
-	if m.knows(question) {
-		delete(m.answers, question)
-		m.hasChanged = true
-	}
-}
-
-// files returns what is due to be written. The memory may be nil.
-func (m *memory) files(isLast bool) map[string][]byte {
-	if m == nil || !m.hasChanged || !isLast && time.Since(m.listedAt) < pausePerAnswer*time.Duration(len(m.answers)) {
-		return nil
-	}
-	list, _ := json.Marshal(m.answers)
-	m.hasChanged, m.listedAt = false, time.Now()
-	return map[string][]byte{memoryFile: list}
 }

@@ -171,11 +171,10 @@ func (s *subscriber) begin(ctx context.Context, destination ingest.Destination) 
 	s.session.write(s.saved.files(true))
 	switch s.Format {
 	case "json":
-		format := &jsonFormat{Config: &s.Config, topics: s.topics}
-		if s.format, s.memory = format, &format.memory; s.session.isSameCluster {
-			s.session.read(memoryFile, &s.memory.answers)
-		}
-		s.memory.hasChanged = !s.session.isSameCluster
+		format := newJSONFormat(&s.Config, s.topics)
+		s.format, s.memory = format, &format.memory
+		s.memory.recall(s.session)
+		return s.poster.shareClaims(ctx, s.memory.exchange)
 	case "line":
 		s.format = &lineFormat{topics: s.topics, precision: s.Precision}
 	default:
@@ -241,6 +240,11 @@ func (s *subscriber) saveNext(ctx context.Context, c *connection, isStopping boo
 	s.session.write(c.queue.memoryFiles(false))
 	if b == nil && !open {
 		return true, nil
+	}
+	if s.memory != nil {
+		if err := s.poster.shareClaims(ctx, c.queue.exchangeClaims); err != nil {
+			return true, err
+		}
 	}
 	b = cmp.Or(b, new(batch))
 	saved, err := s.poster.save(ctx, b)

@@ -377,7 +377,7 @@ func FuzzFormats(f *testing.F) {
 		config := &Config{Table: "readings", Topics: []string{"+/+/+"}}
 		topics, _ := parseTopics(config)
 		host := newSparkplugHost(config, func(*paho.Publish) {})
-		for _, each := range []format{&jsonFormat{Config: config, topics: topics}, &lineFormat{topics, 1}, host} {
+		for _, each := range []format{newJSONFormat(config, topics), &lineFormat{topics, 1}, host} {
 			var out batch
 			each.decode(&message{topic: topic, payload: []byte(payload), arrived: 1}, &out)
 			host.release(func() *batch { return &out }, true)

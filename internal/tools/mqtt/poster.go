@@ -61,6 +61,10 @@ type poster struct {
 	isKept bool
 	// deferring is the header that asks for the deferred lines. Where all lines have one table, waiting for that holds up no others.
 	deferring string
+	// nextClaims is how far the cluster's claims have been read, and hasAllClaims says that this has once been their end.
+	nextClaims      uint64
+	hasAllClaims    bool
+	claimsRefusedAt time.Time
 
 	// waiting has the lines that the cluster has deferred, and waitsFor says why, if there are any.
 	waiting  batch
@@ -99,7 +103,7 @@ func (r *reply) err() error { return fmt.Errorf("the cluster answers %d: %s", r.
 
 // isFinal reports whether there is no use in sending the same request to the next node.
 func (r *reply) isFinal(method string) bool {
-	if method == http.MethodGet {
+	if method != http.MethodPost {
 		return r.status < http.StatusInternalServerError
 	}
 	return r.status == http.StatusNoContent || r.status == http.StatusRequestEntityTooLarge || r.Lines != nil

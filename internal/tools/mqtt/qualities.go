@@ -1,11 +1,16 @@
 package mqtt
 
 import (
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
 
+	"shoal/internal/tools/vocabulary"
 	"shoal/internal/values/quality"
 )
 
@@ -18,9 +23,9 @@ type ownStatus struct {
 	doubt   *doubt
 }
 
-// verdict is what package quality says of a text.
+// verdict is what the packages quality and vocabulary say of a text.
 type verdict struct {
-	isWords, isSure, isBad, isClassicGood, isClassicBad, isMeasurement bool
+	isWords, isSure, isBad, isClassicGood, isClassicBad, isMeasurement, isState bool
 }
 
 func (f *jsonFormat) judge(text string) verdict {
@@ -35,7 +40,7 @@ func (f *jsonFormat) judge(text string) verdict {
 		}
 		code, isCode := quality.Code(text)
 		v = verdict{!isCode && quality.Known(text), quality.IsSurelyStatus(text) || code >= leastSevereCode, quality.Unstated.IsBad(text),
-			quality.IsClassicGood(text), quality.IsClassicBad(text), quality.IsMeasurement(text)}
+			quality.IsClassicGood(text), quality.IsClassicBad(text), quality.IsMeasurement(text), vocabulary.IsState(text)}
 		f.verdicts[strings.Clone(text)] = v
 	}
 	return v
@@ -60,16 +65,36 @@ func (f *jsonFormat) readStatuses(o *object) {
 		o.members[best].role, o.quality, o.hasStatus = ignoredKey, o.statusOf(&o.members[best]), true
 	}
 	for i := range o.members {
-		if m := &o.members[i]; m.word.role == statusKey && m.role == readingKey && m.isPlain() && m.word.truths == nil {
+		switch m := &o.members[i]; {
+		case m.word.role != statusKey || m.role != readingKey:
+		case m.word.truths != nil:
+			if o.hasValue && !f.judge(o.quality).isBad && f.mayDeny(m) {
+				o.doubt = cmp.Or(o.doubt, doubtOfStatus(m))
+			}
+		case m.isPlain():
 			f.watchStatus(o, i, outer)
 		}
 	}
 }
 
+// mayDeny reports whether a key such as "error" or "success" that is not the status may say that the value is bad. A fraction is a measurement.
+func (f *jsonFormat) mayDeny(m *member) bool {
+	text := m.value.String()
+	truth, err := strconv.ParseBool(text)
+	switch plain := vocabulary.Plain(text); {
+	case err == nil:
+	case m.value.Type == gjson.Null, m.value.Num != math.Trunc(m.value.Num), plain == "ok", plain == "good":
+		return false
+	default:
+		truth = !slices.Contains([]string{"", "0", "00", "no", "none", "null", "noerror", "code0"}, plain)
+	}
+	return f.judge(m.word.truths[truth]).isBad
+}
+
 // unwrapStatus replaces an object such as {"Code": 0, "Symbol": "Good"} by its status, and adds a member for whatever else that holds.
 func (f *jsonFormat) unwrapStatus(o *object, at int) bool {
 	m := o.members[at]
-	if !m.value.IsObject() {
+	if !m.value.IsObject() || m.word.truths != nil {
 		return false
 	}
 	for _, key := range [...]string{"Symbol", "Code", "symbol", "code", "value"} {
@@ -115,10 +140,12 @@ func (f *jsonFormat) isStatus(o *object, m *member) bool {
 // isSiemens reports whether a member is the quality of Siemens' Industrial Edge, whose 0 is bad.
 func (o *object) isSiemens(m *member) bool { return m.key == "qc" && o.has("val") }
 
-// outranks prefers a flag's key, then a bad status, and then one that says whose code it is.
+// outranks prefers a flag's key, then any to a truth, then a bad status, and then one that says whose code it is.
 func (f *jsonFormat) outranks(m, other *member) bool {
 	if m.word.rank == flagRank || other.word.rank == flagRank {
 		return m.word.rank == flagRank
+	} else if (m.word.truths == nil) != (other.word.truths == nil) {
+		return m.word.truths == nil
 	}
 	if isBad, otherIsBad := f.judge(m.truthOrText()).isBad, f.judge(other.truthOrText()).isBad; isBad != otherIsBad {
 		return isBad
@@ -151,7 +178,7 @@ func (f *jsonFormat) watchStatus(o *object, at int, outer string) {
 	v, sentGood := f.judge(status), mix(hashNames(f.Table, &o.names), xxhash.Sum64String(m.key))
 	switch {
 	case v.isClassicGood:
-		f.memory.agrees(sentGood, 0)
+		f.memory.note(sentGood)
 		return
 	case v.isMeasurement:
 		f.memory.forget(sentGood)

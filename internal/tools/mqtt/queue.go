@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"shoal/internal/server/ingest"
 )
 
 const (
@@ -288,6 +290,12 @@ func (q *queue) roster(allSaved bool) map[string][]byte {
 		return nil
 	}
 	return q.host.roster(allSaved, len(q.batches) == 0)
+}
+
+func (q *queue) exchangeClaims(shared []ingest.Claim) []ingest.Claim {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.memory.exchange(shared)
 }
 
 func (q *queue) memoryFiles(isLast bool) map[string][]byte {

@@ -13,7 +13,7 @@ import (
 
 func newJSONIntake(config *Config) *intake {
 	topics, _ := parseTopics(config)
-	return &intake{topics: topics, format: &jsonFormat{Config: config, topics: topics}}
+	return &intake{topics: topics, format: newJSONFormat(config, topics)}
 }
 
 func TestAMessageWithNoTimeIsStoredOnceIfItsIDIsReusedAndItsAcknowledgementLost(t *testing.T) {

@@ -86,6 +86,8 @@ type word struct {
 	isSensor, isLoose bool
 	// textIdentifies says that text under it may tell devices or sensors apart, and mayIdentify that a whole number may too.
 	textIdentifies, mayIdentify, hintsAtTime bool
+	// headsStates says that text under it names nothing, unless it stands beside a value.
+	headsStates bool
 	// namesSource says that an object under it, as under "device", may tell where the readings beside it are from.
 	namesSource bool
 }
@@ -138,6 +140,7 @@ func (k *Keys) meaningOf(key string) *word {
 	w.mayIdentify, w.hintsAtTime = vocabulary.MayIdentify(key), vocabulary.HintsAtTime(key) || w.role == timeKey
 	w.textIdentifies = w.mayIdentify || w.role == placeKey || w.role == sensorKey || vocabulary.Places.Has(key)
 	w.isLoose = vocabulary.IsOccasion(key) || vocabulary.IsRemark(key) || w.role == statusKey || w.role == timeKey
+	w.headsStates = vocabulary.HeadsStates(key)
 	w.namesSource = !w.isLoose && (w.textIdentifies || vocabulary.MayIdentify(strings.TrimSuffix(key, "s")))
 	for name, given := range k.Named {
 		if isKey(given) {

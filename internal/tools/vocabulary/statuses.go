@@ -10,6 +10,8 @@ var (
 
 	goodIfTrue, badIfTrue = map[bool]string{false: "Bad", true: "Good"}, map[bool]string{false: "Good", true: "Bad"}
 	truths                = map[string]map[bool]string{"good": goodIfTrue, "isgood": goodIfTrue, "valid": goodIfTrue, "isvalid": goodIfTrue,
+		"success": goodIfTrue, "issuccess": goodIfTrue, "successful": goodIfTrue, "succeeded": goodIfTrue, "ok": goodIfTrue, "isok": goodIfTrue,
+		"error": badIfTrue, "iserror": badIfTrue, "haserror": badIfTrue, "err": badIfTrue, "failed": badIfTrue, "failure": badIfTrue, "fault": badIfTrue,
 		"bad": badIfTrue, "isbad": badIfTrue, "invalid": badIfTrue, "questionable": {true: "Questionable"}}
 )
 

@@ -1,0 +1,126 @@
+package mqtt
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"shoal/internal/server/ingest"
+)
+
+const (
+	memoryFile = "labels"
+	// mostAnswers bounds a memory, to about 100 MB. Each adds pausePerAnswer to the time between two files.
+	mostAnswers, pausePerAnswer = 1 << 22, 20 * time.Microsecond
+	// askAgainAfter is how long a cluster that keeps no claims is left alone.
+	askAgainAfter = 10 * time.Second
+)
+
+// memory holds what earlier messages have shown, as the hashes of a question and its answer. It outlasts the run.
+// A note has the answer 0. Any other is a claim, which the cluster has too before any reading that rests on it is posted.
+type memory struct {
+	answers map[uint64]uint64
+	// unshared has the questions of the claims that the cluster is not known to have.
+	unshared   map[uint64]bool
+	hasChanged bool
+	listedAt   time.Time
+}
+
+func newMemory() memory { return memory{answers: map[uint64]uint64{}, unshared: map[uint64]bool{}} }
+
+// claim takes the first answer to a question, and reports whether a later one equals it. Once it is full, it takes none.
+func (m *memory) claim(question, answer uint64) bool {
+	first, isKnown := m.answers[question]
+	if isKnown || m.isFull() {
+		return first == answer
+	}
+	m.answers[question], m.unshared[question], m.hasChanged = answer, true, true
+	return true
+}
+
+func (m *memory) isFull() bool { return len(m.answers) >= mostAnswers }
+
+func (m *memory) note(question uint64) {
+	if !m.knows(question) && !m.isFull() {
+		m.answers[question], m.hasChanged = 0, true
+	}
+}
+
+func (m *memory) knows(question uint64) bool {
+	_, isKnown := m.answers[question]
+	return isKnown
+}
+
+func (m *memory) forget(question uint64) {
+	if m.knows(question) {
+		delete(m.answers, question)
+		m.hasChanged = true
+	}
+}
+
+// recall reads what the last run knew. Its cluster may have been another, of which this one is the restored copy.
+func (m *memory) recall(s *session) {
+	s.read(memoryFile, &m.answers)
+	for question, answer := range m.answers {
+		if answer != 0 {
+			m.unshared[question] = true
+		}
+	}
+}
+
+// exchange takes the cluster's next claims, and returns some that it lacks. Of two for one question, the cluster's first stands.
+func (m *memory) exchange(shared []ingest.Claim) (lacking []ingest.Claim) {
+	for _, c := range shared {
+		if first, isKnown := m.answers[c.Question()]; m.unshared[c.Question()] || !isKnown && !m.isFull() {
+			m.answers[c.Question()], m.hasChanged = c.Answer(), m.hasChanged || first != c.Answer()
+			delete(m.unshared, c.Question())
+		}
+	}
+	for question := range m.unshared {
+		if lacking = append(lacking, ingest.Claim{question, m.answers[question]}); len(lacking) == ingest.MostClaims {
+			break
+		}
+	}
+	return lacking
+}
+
+// shareClaims brings a memory and the cluster's claims up to date with each other, through the memory's exchange.
+// Once the cluster's have been read, it asks only if there are new ones.
+func (p *poster) shareClaims(ctx context.Context, exchange func([]ingest.Claim) []ingest.Claim) error {
+	if time.Since(p.claimsRefusedAt) < askAgainAfter {
+		return nil
+	}
+	for lacking := exchange(nil); len(lacking) > 0 || !p.hasAllClaims; {
+		body, _ := json.Marshal(ingest.Claims{Next: p.nextClaims, Claims: lacking})
+		r, err := p.request(ctx, http.MethodPut, "/claims?table="+url.QueryEscape(p.table), body, false)
+		if err != nil {
+			return err
+		} else if r.status != http.StatusOK {
+			// It is yet to be upgraded, or a proxy passes only posts.
+			if p.claimsRefusedAt.IsZero() {
+				p.log.Warn("the cluster does not keep which device has which sensor, so keep --state-dir", "error", r.err())
+			}
+			p.claimsRefusedAt = time.Now()
+			return nil
+		}
+		var shared ingest.Claims
+		if err := json.Unmarshal(r.text, &shared); err != nil {
+			return fmt.Errorf("the cluster's claims cannot be read: %w", err)
+		}
+		p.hasAllClaims, p.nextClaims, lacking = shared.Next == p.nextClaims || p.hasAllClaims, shared.Next, exchange(shared.Claims)
+	}
+	return nil
+}
+
+// files returns what is due to be written. The memory may be nil.
+func (m *memory) files(isLast bool) map[string][]byte {
+	if m == nil || !m.hasChanged || !isLast && time.Since(m.listedAt) < pausePerAnswer*time.Duration(len(m.answers)) {
+		return nil
+	}
+	list, _ := json.Marshal(m.answers)
+	m.hasChanged, m.listedAt = false, time.Now()
+	return map[string][]byte{memoryFile: list}
+}
