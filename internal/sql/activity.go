@@ -44,7 +44,7 @@ func (e *Engine) Cancel(ctx context.Context, pid uint32, key []byte) {
 
 // Attach lets the session be canceled and ended from outside.
 func (s *Session) Attach(client activity.Client, address string) {
-	s.address = address
+	s.address, s.sender = address, client
 	s.entry.Attach(client, address)
 }
 

@@ -22,16 +22,16 @@ import (
 	"shoal/internal/values/types"
 )
 
-// takeBackfillOption returns a COPY without its option BACKFILL, and that option's value.
-func takeBackfillOption(node *pg.CopyStmt) (_ *pg.CopyStmt, backfills bool, err error) {
-	i := slices.IndexFunc(node.Options, func(item *pg.Node) bool { return item.GetDefElem().GetDefname() == "backfill" })
+// takeFlag returns a COPY without one of its options, and that option's value.
+func takeFlag(node *pg.CopyStmt, name string) (_ *pg.CopyStmt, isSet bool, err error) {
+	i := slices.IndexFunc(node.Options, func(item *pg.Node) bool { return item.GetDefElem().GetDefname() == name })
 	if i < 0 {
 		return node, false, nil
 	}
-	backfills, err = parse.Flag(node.Options[i].GetDefElem())
+	isSet, err = parse.Flag(node.Options[i].GetDefElem())
 	node = proto.CloneOf(node)
 	node.Options = slices.Delete(node.Options, i, i+1)
-	return node, backfills, err
+	return node, isSet, err
 }
 
 func checkBackfill(table *catalog.Table) error {

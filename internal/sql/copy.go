@@ -27,7 +27,11 @@ func (p *planner) planCopy(node *pg.CopyStmt) error {
 	if !node.IsFrom {
 		return p.planCopyOut(node)
 	}
-	node, backfills, err := takeBackfillOption(node)
+	node, backfills, err := takeFlag(node, "backfill")
+	if err != nil {
+		return err
+	}
+	node, onlyStatuses, err := takeFlag(node, "statuses")
 	if err != nil {
 		return err
 	}
@@ -37,8 +41,11 @@ func (p *planner) planCopy(node *pg.CopyStmt) error {
 	}
 	table := bound.Change.Table
 	layout, err := copyformat.NewLayout(node, plan.Map(bound.Positions, func(position int) catalog.Column { return table.Columns[position] }))
-	in := &copyIn{change: newChange(p.catalog, bound.Statement, newProgram(bound.Query)), load: bound, layout: layout, backfills: backfills}
+	in := &copyIn{change: newChange(p.catalog, bound.Statement, newProgram(bound.Query)), load: bound, layout: layout, backfills: backfills, onlyStatuses: onlyStatuses}
 	p.role, p.needs, p.run, p.usesTables = bound.Role, bound.Needs, in.run, true
+	if onlyStatuses && !(table.Kind == catalog.SeriesTable && table.HoldsText()) {
+		return sqlstate.Errorf(pgerrcode.WrongObjectType, "COPY with STATUSES needs a table of text readings, and %q is none", table.Name)
+	}
 	if backfills && err == nil {
 		p.role, p.audited, err = catalog.AdminRole, audit.Correction, checkBackfill(table)
 	}
@@ -121,17 +128,28 @@ func (x *execution) divert(run func(*execution) (string, error), take func(row [
 // copyIn is the plan of a COPY FROM.
 type copyIn struct {
 	*change
-	load      *bind.Load
-	layout    *copyformat.Layout
-	backfills bool
+	load                    *bind.Load
+	layout                  *copyformat.Layout
+	backfills, onlyStatuses bool
+}
+
+// errUnlessAlone is the error of a COPY that cannot be part of a transaction, or nil.
+func (c *copyIn) errUnlessAlone() error {
+	switch {
+	case c.backfills:
+		return errInTransaction("COPY with BACKFILL")
+	case c.onlyStatuses:
+		return errInTransaction("COPY with STATUSES")
+	}
+	return nil
 }
 
 func (c *copyIn) run(x *execution) (tag string, err error) {
 	if err := cmp.Or(x.checkWritable("COPY FROM"), x.admitWrite(c.Table)); err != nil {
 		return "", err
 	}
-	if c.backfills && !x.aloneWithReadings() {
-		return "", errInTransaction("COPY with BACKFILL")
+	if err := c.errUnlessAlone(); err != nil && !x.aloneWithReadings() {
+		return "", err
 	}
 	input, err := x.sink.CopyIn(c.layout.Format == copyformat.Binary, len(c.layout.Columns))
 	if err != nil {
@@ -183,7 +201,7 @@ func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder, moreFollows
 	if err != nil {
 		return err
 	}
-	// Rows are saved over any deletion, so a node that was paused within the input must not go on.
+	// A node that was paused within the input need not go on.
 	if err := x.session.checkDeadline(x.ctx); err != nil {
 		return err
 	}
@@ -202,7 +220,7 @@ func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder, moreFollows
 // copyReadings saves the good readings among malformed lines, unless an error would
 // roll them back anyway.
 func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFollows func() bool) error {
-	l := x.newLoader(c.Table, load.Config{Backfills: c.backfills})
+	l := x.newLoader(c.Table, load.Config{Backfills: c.backfills, OnlyStatuses: c.onlyStatuses})
 	if c.backfills {
 		defer func() { x.recordBackfill(c.Table, l.Outcome.Saved) }()
 	}
@@ -228,9 +246,7 @@ func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFol
 		return l.Add(reading)
 	})
 	if err = l.TakeBack(err); err == nil && moreFollows() {
-		if x.last = false; c.backfills {
-			err = errInTransaction("COPY with BACKFILL")
-		} else {
+		if x.last, err = false, c.errUnlessAlone(); err == nil {
 			err = l.JoinTransaction()
 		}
 	}

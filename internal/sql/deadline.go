@@ -18,12 +18,5 @@ func (x *execution) SetDeadline(deadline backend.Deadline) { x.session.deadline 
 
 // checkDeadline fails if it is too late for the session to begin a write. The statement's snapshot is no later than this check.
 func (s *Session) checkDeadline(ctx context.Context) error {
-	if s.deadline == 0 {
-		return nil
-	}
-	now, err := s.engine.config.Reader.Snapshot(ctx)
-	if err != nil {
-		return err
-	}
-	return s.deadline.Check(now.Stamp)
+	return s.author(nil).CheckWantedNow(ctx, s.engine.config.Reader.Snapshot)
 }

@@ -40,6 +40,8 @@ type Session struct {
 	deadline backend.Deadline
 	// rounded is what parsing has rounded in the running statement's parameters.
 	rounded load.RoundedIntegers
+	// sender is nil unless a client is attached.
+	sender backend.Sender
 	// address is the client's.
 	address string
 

@@ -8,6 +8,6 @@
 
 **Not changed.** A value that comes after the bad line is saved beside that status, as the manual says. A `quality` field is a sensor of its own. Two posts that overlap can end as if the bad one had come first.
 
-**Test.** `TestABadLinesStatusIsNotSavedBesideAnEarlierValue`.
+**Test.** `TestAStatusIsNotSavedBesideAnEarlierValue`.
 
 **Cost.** One read for a post that has a bad line with a tag.

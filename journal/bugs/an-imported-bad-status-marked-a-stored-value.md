@@ -10,6 +10,6 @@ The node cannot decide it, since a restore and a correction save such a status o
 **Not changed.** A user who may not read gets a note. A status that is not bad is still saved beside an untagged value, by a post too, even if its own value is a `conflict`.
 Ending that takes a read before every write with statuses, or a new command that ties a status to its value.
 
-**Test.** `TestABadStatusIsNotSavedBesideAnotherRowsValue`.
+**Test.** `TestAStatusIsNotSavedBesideAnotherRowsValue`.
 
 **Cost.** One query for each 5,000 bad statuses of a sensor. In one run each on a busy machine, 10 sensors with a million readings took 2.6 s, and 3.1 s with 0.5.0's command. 20,000 sensors that each had a bad status took 4.0 s, and 1.5 s.

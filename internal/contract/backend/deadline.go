@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"context"
+
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -15,4 +17,30 @@ func (d Deadline) Check(begins topology.Stamp) error {
 		return nil
 	}
 	return sqlstate.Errorf(sqlstate.Overloaded, "the write's deadline %d has passed, since the cluster clock is at %d", d, begins)
+}
+
+// Sender is the client of a write.
+type Sender interface {
+	// Gone reports whether it has closed its connection, and so may have sent the write another way.
+	Gone() bool
+}
+
+// CheckWanted fails if the sender may have given the write up before a stamp, which the clock has reached.
+func (a Author) CheckWanted(now topology.Stamp) error {
+	if a.Deadline == 0 && a.Sender != nil && a.Sender.Gone() {
+		return sqlstate.Errorf(sqlstate.Overloaded, "the write's sender has closed its connection")
+	}
+	return a.Deadline.Check(now)
+}
+
+// CheckWantedNow is CheckWanted. It reads the clock only if there is a deadline.
+func (a Author) CheckWantedNow(ctx context.Context, snapshot func(context.Context) (Snapshot, error)) error {
+	if a.Deadline == 0 {
+		return a.CheckWanted(0)
+	}
+	now, err := snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	return a.CheckWanted(now.Stamp)
 }

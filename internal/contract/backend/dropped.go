@@ -58,8 +58,10 @@ type Author struct {
 	// Restores marks a restore's own write, which its closed tables of rows take. Unless Only is 0, no other table takes it, nor that one once it is open.
 	Restores bool
 	Only     catalog.TableID
-	// Deadline is also the last stamp at which the write may decide to keep a reading as rejected. WriteOptions.Since covers only those that it saves.
+	// Deadline is also the last stamp at which the write may commit rows, or decide to keep a reading as rejected. WriteOptions.Since covers only those that it saves.
 	Deadline Deadline
+	// Sender may be nil. If it has set no deadline, its leaving stands for one.
+	Sender Sender
 }
 
 // ErrRestoreEnded is the error of a restore whose table is no longer the one that it closed.

@@ -24,6 +24,8 @@ type WriteOptions struct {
 	FromRejected bool
 	// WithStatuses says that each reading which has a status comes with it, under the same Line.
 	WithStatuses bool
+	// OnlyStatuses says that all readings are statuses, whose values follow. None is saved beside a stored value that has none.
+	OnlyStatuses bool
 	// ReturnsRefused asks for Rejection.Refused, which WriteTogether never gives.
 	ReturnsRefused bool
 }

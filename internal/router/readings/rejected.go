@@ -27,14 +27,9 @@ func (s *readingStream) keepRejected(ctx context.Context, snapshot backend.Snaps
 	if len(rejected) == 0 {
 		return nil, nil
 	}
-	if s.options.By.Deadline != 0 {
-		// Its sender may have sent them another way since, and they may be late only because that copy was deleted.
-		now, err := s.writer.asker.Snapshot(ctx)
-		if err != nil {
-			return nil, err
-		} else if err := s.options.By.Deadline.Check(now.Stamp); err != nil {
-			return nil, err
-		}
+	// Its sender may have sent them another way since, and they may be late only because that copy was deleted.
+	if err := s.options.By.CheckWantedNow(ctx, s.writer.asker.Snapshot); err != nil {
+		return nil, err
 	}
 	type kind struct {
 		table  catalog.TableID
@@ -107,7 +102,7 @@ func (s *readingStream) reject(ctx context.Context, terms command.Rejection, flo
 		case work.expired:
 			// The request is not over until the clock has passed this, so any deletion after it still counts.
 			terms.Since = s.highest
-			if err := s.options.By.Deadline.Check(terms.Since); err != nil {
+			if err := s.options.By.CheckWanted(terms.Since); err != nil {
 				return nil, err
 			}
 		case len(work.blocked) > 0:

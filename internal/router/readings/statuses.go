@@ -23,47 +23,6 @@ func statusOf(tables *catalog.Catalog, r backend.Reading) (_ backend.Reading, ma
 	return backend.Reading{Device: r.Device, Table: cmp.Or(table.Text, table.ID), Sensor: quality.Sensor(r.Sensor), Time: r.Time, Line: r.Line, Detail: anyText}, true
 }
 
-// withholdBadStatuses moves from sorted to rejected the status of each bad reading whose time already has a value and no status.
-// The bad reading itself meets no other, so its status would be saved, and would pass for that of the value.
-func (s *readingStream) withholdBadStatuses(ctx context.Context, snapshot backend.Snapshot, sorted []backend.Reading, rejected []rejectedReading) ([]backend.Reading, []rejectedReading, error) {
-	// The Line of each is the position of the status.
-	var asked []backend.Reading
-	hasValue := map[int32]bool{}
-	for _, r := range rejected {
-		status, mayHave := statusOf(snapshot.Catalog, r.Reading)
-		position, wasSent := slices.BinarySearchFunc(sorted, status, compareForAppend)
-		if r.reason != backend.RejectedBad || !mayHave || !wasSent {
-			continue
-		}
-		behind, _ := slices.BinarySearchFunc(sorted, r.Reading, compareForAppend)
-		r.Line, status.Line, status.Detail = int32(position), int32(position), sorted[position].Detail
-		hasValue[r.Line] = behind > 0 && sameSensor(&sorted[behind-1], &r.Reading) && sorted[behind-1].Time == r.Time
-		asked = append(asked, r.Reading, status)
-	}
-	if len(asked) == 0 {
-		return sorted, rejected, nil
-	}
-	slices.SortFunc(asked, compareForAppend)
-	s.checked = max(s.checked, snapshot.Stamp)
-	verdicts, err := s.compare(ctx, command.Terms{}, asked)
-	hasStatus := map[int32]bool{}
-	for i, v := range verdicts {
-		if v != vacant && asked[i].IsStatus() {
-			hasStatus[asked[i].Line] = true
-		} else if v != vacant {
-			hasValue[asked[i].Line] = true
-		}
-	}
-	for position, has := range hasValue {
-		// A line may have two.
-		for i := int(position); has && !hasStatus[position] && i < len(sorted) && compareForAppend(sorted[i], sorted[position]) == 0; i++ {
-			backend.Reject(&sorted[i], backend.RejectedConflict, "the sensor has a value at the same time, from a line that was not bad")
-		}
-	}
-	sorted, withheld := setAside(sorted, snapshot)
-	return sorted, append(rejected, withheld...), err
-}
-
 // checkStatuses appends to rejected the repeats that differ from the stored reading in having a status, or in having none.
 // Two statuses that differ are a conflict by themselves. All three lists are sorted.
 func (s *readingStream) checkStatuses(ctx context.Context, tables *catalog.Catalog, sent, skipped, repeats []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {

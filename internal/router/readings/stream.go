@@ -157,14 +157,19 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 	readings, rejected := setAside(readings, snapshot)
 	s.oldest.noteReadings(readings)
 	inTurn(cpu.From(ctx), func() { sortForAppend(readings) })
-	if s.options.WithStatuses && len(rejected) > 0 {
-		if readings, rejected, err = s.withholdBadStatuses(ctx, snapshot, readings, rejected); err != nil {
-			return nil, err
-		}
+	readings, rejected, isGuarded, err := s.guardStatuses(ctx, snapshot, readings, rejected)
+	if err != nil {
+		return nil, err
 	}
 	small, terms := weighsUnder(readings, commandBytes), s.appendTerms(snapshot.Catalog)
 	if s.backfills || terms.Checked != 0 && (!small || needChecking(readings, snapshot.Now)) {
-		if rejected, err = s.backfill(ctx, snapshot, readings, rejected); err != nil {
+		if isGuarded {
+			readings, rejected, err = s.withholdStatuses(ctx, snapshot, readings, rejected, nil)
+		}
+		if err == nil {
+			rejected, err = s.backfill(ctx, snapshot, readings, rejected)
+		}
+		if err != nil {
 			return nil, err
 		}
 		return s.keepRejected(ctx, snapshot, rejected)
@@ -175,27 +180,11 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 			return nil, err
 		}
 	}
-	var skipped []backend.Reading
-	var refused []backend.Rejection
-	for rest, hold := readings, s.window(snapshot.Catalog); len(rest) > 0; hold = 0 {
-		wave := appends{task: cpu.From(ctx), terms: terms, small: small, returnsRefused: s.options.ReturnsRefused}
-		if wave.readings, rest = rest, nil; !small {
-			wave.readings, rest = asSaved.firstChunks(wave.readings)
-		}
-		job := s.job(&wave, snapshot.Stamp)
-		job.Hold = hold
-		if err := s.do(ctx, job, spanOf(wave.readings)); err != nil {
-			return nil, err
-		}
-		skipped, refused = append(skipped, wave.skipped...), append(refused, wave.refused...)
-		if len(wave.held) > 0 {
-			// The next wave would make them late.
-			slices.SortFunc(wave.held, compareForAppend)
-			if rejected, err = s.backfill(ctx, snapshot, wave.held, rejected); err != nil {
-				return nil, err
-			}
-		}
+	all := appends{task: cpu.From(ctx), terms: terms, readings: readings, small: small, returnsRefused: s.options.ReturnsRefused}
+	if rejected, err = s.appendWaves(ctx, snapshot, &all, isGuarded, rejected); err != nil {
+		return nil, err
 	}
+	skipped, refused := all.skipped, all.refused
 	if len(refused) > 0 && s.doubtful {
 		return nil, errRefusedInDoubt
 	}
@@ -211,6 +200,39 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 	}
 	kept, err := s.keepRejected(ctx, snapshot, rejected)
 	return append(kept, refused...), err
+}
+
+// appendWaves sends all readings, a chunk of each device at a time, and collects in all what became of them.
+// isGuarded says that they are one wave, whose statuses are yet to be checked if their devices have late readings.
+func (s *readingStream) appendWaves(ctx context.Context, snapshot backend.Snapshot, all *appends, isGuarded bool, rejected []rejectedReading) (_ []rejectedReading, err error) {
+	for rest, hold := all.readings, s.window(snapshot.Catalog); len(rest) > 0 && err == nil; hold, isGuarded = 0, false {
+		wave := appends{task: all.task, terms: all.terms, small: all.small, returnsRefused: all.returnsRefused}
+		if wave.readings, rest = rest, nil; !all.small {
+			wave.readings, rest = asSaved.firstChunks(wave.readings)
+		}
+		if isGuarded {
+			wave.terms.Checked = command.Unchecked
+		}
+		job := s.job(&wave, snapshot.Stamp)
+		job.Hold = hold
+		if err := s.do(ctx, job, spanOf(wave.readings)); err != nil {
+			return nil, err
+		}
+		all.skipped, all.refused = append(all.skipped, wave.skipped...), append(all.refused, wave.refused...)
+		if len(wave.held) == 0 {
+			continue
+		}
+		if slices.SortFunc(wave.held, compareForAppend); isGuarded {
+			wave.held, rejected, err = s.withholdStatuses(ctx, snapshot, wave.held, rejected, nil)
+		}
+		if isGuarded && all.terms.Checked == 0 {
+			rest = wave.held
+		} else if err == nil {
+			// The next wave would make them late.
+			rejected, err = s.backfill(ctx, snapshot, wave.held, rejected)
+		}
+	}
+	return rejected, err
 }
 
 // window returns the longest reorder_window of the request's tables. A bulk load does not wait, since it would for every batch.

@@ -48,6 +48,10 @@ func (s *readingStream) WriteTogether(ctx context.Context, batches iter.Seq2[[]b
 					sorted, rejected := setAside(batch, snapshot)
 					s.oldest.noteReadings(sorted)
 					inTurn(cpu.From(ctx), func() { sortForAppend(sorted) })
+					sorted, rejected, err := s.withholdStatuses(ctx, snapshot, sorted, rejected, nil)
+					if err != nil {
+						return err
+					}
 					timely = timely && len(rejected) == 0
 					return s.stage(ctx, st, snapshot.Stamp, s.appendTerms(snapshot.Catalog), sorted)
 				})

@@ -98,6 +98,9 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	if err := c.begin(ctx, request); err != nil {
 		return 0, err
 	}
+	if err := by.CheckWanted(c.floor); err != nil {
+		return 0, err
+	}
 	// A large commit's deadline is its own, but its rank is its request's.
 	c.tickets = &cmp.Or(request, backend.TimesheetOf(ctx)).Tickets
 	c.takeTicket(ctx)
@@ -197,6 +200,9 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 			stamp, err = c.inOneRange(ctx)
 		} else {
 			stamp, err = c.withIntents(ctx)
+		}
+		if errors.Is(err, errRestart) && c.request.Deadline == topology.Stamp(c.by.Deadline) {
+			err = cmp.Or(c.by.Deadline.Check(c.floor), err)
 		}
 		if _, lost := errors.AsType[*backend.ConflictError](err); lost || errors.Is(err, errRestart) && !errors.Is(err, errOutlived) {
 			if err := deadline.Of(ctx).Contend(); err != nil {

@@ -44,6 +44,10 @@ func (c *commit) takeTicket(ctx context.Context) {
 		c.ticket = backend.Ticket{Number: c.coordinator.scheduler.Random(), Deadline: ends, Taken: deadline.Of(ctx).Age()}
 	}
 	c.request = command.Request{Anchor: c.rows[0].Device, Deadline: c.ticket.Deadline}
+	// Ranges compare it with the commit's own stamp, so no pause gets rows past it.
+	if c.by.Deadline != 0 {
+		c.request.Deadline = min(c.request.Deadline, topology.Stamp(c.by.Deadline))
+	}
 }
 
 // newID returns the id of another attempt.

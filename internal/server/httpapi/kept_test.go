@@ -164,7 +164,7 @@ func TestPlainHTTPOnATLSPortIsToldToRetry(t *testing.T) {
 	}
 }
 
-func TestABadLinesStatusIsNotSavedBesideAnEarlierValue(t *testing.T) {
+func TestAStatusIsNotSavedBesideAnEarlierValue(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
 	for _, step := range []struct {
 		device, body string
@@ -175,6 +175,14 @@ func TestABadLinesStatusIsNotSavedBesideAnEarlierValue(t *testing.T) {
 		{"a", "@ n=7 T0", 204, ""},
 		{"a", "@,quality=Bad n=-1 T0", 400, "Bad conflict"},
 		{"b", "@ n=7 T0\n@,quality=Bad,Quality=Fault n=-1 T0", 400, "Bad conflict; Fault conflict"},
+		{"d", "@ n=7 T0", 204, ""},
+		{"d", "@,quality=Good n=9 T0", 400, "Good conflict"},
+		{"d", "@,quality=Uncertain n=7 T0\n@,quality=OK m=1 T0", 400, "OK; Good conflict; Uncertain conflict"},
+		{"e", "@ n=7 T0\n@,quality=Good n=9 T0", 400, "Good conflict"},
+		{"f", "@,quality=Good n=7 T0\n@,quality=Good n=7 T0", 204, "Good"},
+		{"f", "@,quality=Good n=7 T0", 204, "Good"},
+		{"g", "@ n=7 T0", 204, ""},
+		{"g", "@,quality=Good n=9007199254740993i T0", 400, "9007199254740993 inexact; Good conflict"},
 		{"c", "@,quality=Bad n=-1 T0", 204, "Bad"},
 		{"c", "@ n=7 T0", 204, "Bad"},
 		{"c", "@,quality=Bad n=-1 T0", 204, "Bad"},

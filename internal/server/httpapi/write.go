@@ -70,7 +70,7 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 	p := a.posts.Get().(*post)
 	defer a.posts.Put(p)
 	p.from, p.begun = from, false
-	p.Post = ingest.Post{Arrival: from.Arrival, Task: &p.task, Rules: lineproto.Rules{Tables: from.Snapshot.Catalog, Plants: from.Plants, Tags: from.Tags}, Sender: from.Name, Client: r.RemoteAddr}
+	p.Post = ingest.Post{Arrival: from.Arrival, Task: &p.task, Rules: lineproto.Rules{Tables: from.Snapshot.Catalog, Plants: from.Plants, Tags: from.Tags}, Sender: from.Name, Client: r.RemoteAddr, Connection: connOf(r)}
 	deferring := r.Header.Get(deferredHeader)
 	p.Itemized, p.AwaitsTables = deferring != "" && !isInflux1(r), deferring == "wait"
 	status := http.StatusNoContent
@@ -153,6 +153,9 @@ func (a *api) write(w http.ResponseWriter, r *http.Request, p *post) *statusErro
 	var err error
 	if failed := p.readDeadline(w, r); failed != nil {
 		return failed
+	}
+	if p.Deadline == 0 && connOf(r).sinceInput() > defaultPatience {
+		return unavailable(errStale)
 	}
 	query := r.URL.Query()
 	p.Reject = ""
@@ -247,6 +250,9 @@ func guessReadings(r *http.Request) int {
 func (a *api) save(ctx context.Context, p *post, decoder *lineproto.Decoder, text []byte) *statusError {
 	if failed := a.reauthorize(ctx, p); failed != nil {
 		return failed
+	}
+	if err := p.Author().CheckWanted(p.Snapshot.Stamp); err != nil && !p.begun {
+		return unavailable(err)
 	}
 	// The snapshot that authorised the request has told the node the cluster's time.
 	p.Now, p.begun = cmp.Or(p.Now, a.Schema.Now()), true

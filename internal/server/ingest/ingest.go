@@ -63,6 +63,8 @@ type Post struct {
 	Arrival
 	Turn     backend.Turn
 	Deadline backend.Deadline
+	// Connection is the one that it came by.
+	Connection backend.Sender
 	// Sender is the user or token, and Client its address.
 	Sender, Client string
 	// Itemized says that the sender wants the numbers of the deferred lines, and will keep those itself.
@@ -76,8 +78,9 @@ type Post struct {
 	hosts map[string]keys.Key
 }
 
-func (p *Post) author() backend.Author {
-	return backend.Author{Named: p.Snapshot.Catalog, Deadline: p.Deadline}
+// Author describes its writes.
+func (p *Post) Author() backend.Author {
+	return backend.Author{Named: p.Snapshot.Catalog, Deadline: p.Deadline, Sender: p.Connection}
 }
 
 // Save decodes whole entries, and writes their readings. After an error, some of the readings may be saved.
@@ -102,7 +105,7 @@ func (s *Saver) write(ctx context.Context, p *Post, pieces iter.Seq[*lineproto.B
 	// Gateways that flush together then queue behind each other, and not ahead of queries.
 	_ = p.Task.Enter() // If the sender has gone, the pieces end early.
 	var stream backend.ReadingStream
-	untimedBefore, options := p.Untimed, backend.WriteOptions{By: p.author(), Since: p.Snapshot.Stamp, Turn: p.Turn, WithStatuses: true}
+	untimedBefore, options := p.Untimed, backend.WriteOptions{By: p.Author(), Since: p.Snapshot.Stamp, Turn: p.Turn, WithStatuses: true}
 	isKeptBySender := p.Forbidden || p.Deferred > 0
 	for piece := range pieces {
 		var rejections []backend.Rejection

@@ -95,7 +95,7 @@ func (s *Saver) rewrite(ctx context.Context, p *Post, rejections []backend.Rejec
 	if len(readings) == 0 {
 		return rejections, nil
 	}
-	further, err := s.Writer.WriteReadings(ctx, readings, backend.WriteOptions{By: p.author(), Since: p.Snapshot.Stamp, ReturnsRefused: true})
+	further, err := s.Writer.WriteReadings(ctx, readings, backend.WriteOptions{By: p.Author(), Since: p.Snapshot.Stamp, ReturnsRefused: true})
 	p.noteHosts(readings, further)
 	return append(rejections, further...), err
 }

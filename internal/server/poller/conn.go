@@ -9,7 +9,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -236,11 +235,10 @@ func (c *Conn) fill(from *watcher, b *batch, late bool) bool {
 	return true
 }
 
-// sinceInput returns how long ago a socket last got data, or 0. An ordinary call would wake the runtime's monitor thread.
+// sinceInput returns how long ago a socket last got data, or 0.
 func sinceInput(fd int32) time.Duration {
 	var info unix.TCPInfo
-	size := uint32(unix.SizeofTCPInfo)
-	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	cpu.ReadTCPInfo(uintptr(fd), &info)
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 

@@ -49,6 +49,10 @@ type saver struct {
 
 // Save stores a transaction's work, and uses it up. It also reports whether that had any rows or definitions.
 func (e *Committer) Save(ctx context.Context, w *Work, s Session, by backend.Author) (_ []backend.Rejection, savedMore bool, _ error) {
+	if len(w.Writes.Readings) > 0 && (len(w.Writes.Log) > 0 || w.Catalog != nil) {
+		// A sender that leaves between two steps must not halve it.
+		by.Sender = nil
+	}
 	v := &saver{Work: w, Committer: e, session: s, by: by}
 	if err := v.save(ctx); err != nil {
 		return nil, false, v.fail(ctx, err)
@@ -237,7 +241,10 @@ func (v *saver) saveOwnRows(ctx context.Context, step func() error) error {
 	if step == nil {
 		return v.SaveRows(ctx, v.author(), work)
 	}
-	err := v.saveRowsAfter(ctx, v.author(), backend.Prelude{Step: func() error {
+	// What the step saves must not be left alone, however long it takes.
+	by := v.author()
+	by.Deadline = 0
+	err := v.saveRowsAfter(ctx, by, backend.Prelude{Step: func() error {
 		if err := step(); err != nil {
 			return err
 		}
@@ -247,7 +254,7 @@ func (v *saver) saveOwnRows(ctx context.Context, step func() error) error {
 		return nil
 	}}, work)
 	if errors.Is(err, errSpared) {
-		return v.SaveRows(ctx, v.author(), work)
+		return v.SaveRows(ctx, by, work)
 	}
 	return err
 }

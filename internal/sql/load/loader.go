@@ -53,6 +53,8 @@ type Config struct {
 	Plants    catalog.Plants
 	// Alone says that the statement is a whole transaction, and Backfills that readings are saved wherever their times are vacant.
 	Alone, Backfills bool
+	// OnlyStatuses is that of backend.WriteOptions.
+	OnlyStatuses bool
 	// RepeatsAllowed is set by ON CONFLICT DO NOTHING, and Overwrites by DO UPDATE.
 	RepeatsAllowed, Overwrites bool
 	// Source is nil for a COPY, whose values are noted one by one.
@@ -271,7 +273,7 @@ func (l *Loader) Finish(failure error, noun string) error {
 		failure = cmp.Or(failure, l.stream.Finish(l.ctx))
 	case len(l.batch) > 0:
 		var result batchResult
-		result.rejections, result.err = l.Writer.WriteReadings(l.ctx, l.batch, backend.WriteOptions{By: l.By, Since: l.Snapshot.Stamp, Turn: l.turn})
+		result.rejections, result.err = l.Writer.WriteReadings(l.ctx, l.batch, backend.WriteOptions{By: l.By, Since: l.Snapshot.Stamp, Turn: l.turn, OnlyStatuses: l.OnlyStatuses})
 		failure = l.count(len(l.batch), result)
 	}
 	l.turn.Leave()

@@ -14,7 +14,7 @@ import (
 func (l *Loader) streams() bool { return l.Backfills || l.spool != nil }
 
 func (l *Loader) openStream() backend.ReadingStream {
-	options := backend.WriteOptions{By: l.By, Since: l.Snapshot.Stamp, Charge: l.chargeDevice}
+	options := backend.WriteOptions{By: l.By, Since: l.Snapshot.Stamp, Charge: l.chargeDevice, OnlyStatuses: l.OnlyStatuses}
 	if l.Backfills {
 		return l.Writer.BackfillReadings(options)
 	}

@@ -6,6 +6,9 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // Conn is a TCP connection that moves its data with ReadNow and WriteNow. Deadlines hold as usual.
@@ -85,4 +88,10 @@ func (l Listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	return NewConn(conn)
+}
+
+// ReadTCPInfo asks the kernel about a socket, and leaves info alone if that fails. An ordinary call would wake the runtime's monitor thread.
+func ReadTCPInfo(fd uintptr, info *unix.TCPInfo) {
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(info)), uintptr(unsafe.Pointer(&size)), 0)
 }

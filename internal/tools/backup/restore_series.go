@@ -61,7 +61,7 @@ func replaySeries(ctx context.Context, target client.Target, nth int, store obje
 			var fence client.Fence
 			save := func(connection *pgx.Conn) error {
 				return fence.Write(ctx, connection, func() error {
-					rejected, err := client.CopySeries(ctx, connection, part.Table, batch, false)
+					rejected, err := client.CopySeries(ctx, connection, part.Table, batch, client.CopyMode{})
 					if rejected > 0 {
 						return fmt.Errorf("%d readings were rejected: something else writes to the cluster", rejected)
 					}

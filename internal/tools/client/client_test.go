@@ -142,7 +142,7 @@ func TestOnlyReadingsThatAreKeptCountAsRejected(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		rejected, err := client.CopySeries(t.Context(), connection, "readings", nil, false)
+		rejected, err := client.CopySeries(t.Context(), connection, "readings", nil, client.CopyMode{})
 		if wantKept && (rejected != 2 || err != nil) || !wantKept && (rejected != 0 || err == nil || !strings.Contains(err.Error(), "memory")) {
 			t.Errorf("%s gave %d and %v", code, rejected, err)
 		}

@@ -54,20 +54,35 @@ func (s *Series) AddText(time int64, text string) {
 	s.Points = append(s.Points, Point{time, float64(first + position)})
 }
 
+// CopyMode says how readings are saved.
+type CopyMode struct {
+	// Backfills saves them wherever their times are vacant. OnlyStatuses keeps each from standing beside a stored value that has none.
+	Backfills, OnlyStatuses bool
+}
+
 // CopySeries saves readings with one COPY, and returns how many of them the table turned
 // away into its rejected readings. If any reading is kept nowhere, it returns an error.
 // As line protocol does, it ignores the length or precision of the table's columns.
-func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series []Series, backfill bool) (rejected int, err error) {
+func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series []Series, mode CopyMode) (rejected int, err error) {
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() { writer.CloseWithError(writeSeries(writer, series)) }()
-	_, err = connection.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s FROM STDIN (FORMAT binary, PACKED, VERBATIM, BACKFILL %t)", Table(table), backfill))
+	options := fmt.Sprint("FORMAT binary, PACKED, VERBATIM, BACKFILL ", mode.Backfills)
+	if mode.OnlyStatuses {
+		options += ", STATUSES"
+	}
+	_, err = connection.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s FROM STDIN (%s)", Table(table), options))
 	failure, _ := errors.AsType[*pgconn.PgError](err)
 	switch Code(err) {
 	case pgerrcode.IntegrityConstraintViolation:
 		var saved int
 		if _, other := fmt.Sscanf(failure.Message, "%d readings were saved, %d rejected and 0 malformed", &saved, &rejected); other == nil {
 			return rejected, nil
+		}
+	case pgerrcode.SyntaxError:
+		// A node of release 0.5.0 does not know the option.
+		if mode.OnlyStatuses {
+			return CopySeries(ctx, connection, table, series, CopyMode{Backfills: mode.Backfills})
 		}
 	case pgerrcode.OutOfMemory:
 		err = fmt.Errorf("a node is out of memory, and some readings were kept nowhere: %w", err)

@@ -194,10 +194,10 @@ func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error 
 			b.report(b.linesBefore+bad.Line, errors.New(bad.Reason))
 		}
 		b.Malformed = int64(batch.Malformed + len(batch.Deferred))
-		badLines := map[int32]bool{}
+		tagged := map[int32]bool{}
 		for _, from := range batch.Readings {
-			if from.Detail != nil && from.Detail.Reject == backend.RejectedBad {
-				badLines[from.Line] = true
+			if from.IsStatus() {
+				tagged[from.Line] = true
 			}
 		}
 		for _, from := range batch.Readings {
@@ -206,7 +206,7 @@ func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error 
 				return
 			}
 			plant, line, device := from.Device.Names()
-			to := reading{table: im.definitions[from.Table].Name, sensor: client.Sensor{plant, line, device, from.Sensor}, when: moment{at: from.Time}, number: from.Value, isOfBad: badLines[from.Line]}
+			to := reading{table: im.definitions[from.Table].Name, sensor: client.Sensor{plant, line, device, from.Sensor}, when: moment{at: from.Time}, number: from.Value, hasStatus: tagged[from.Line]}
 			if from.Detail != nil {
 				to.Detail = *from.Detail
 			}

@@ -45,5 +45,6 @@ func (im *Importer) keepGaps(key string) {
 		gaps.key, im.series[key] = key, gaps
 	default:
 		s.spooled, s.data, s.hours, s.isUnordered = append(s.spooled, gaps.spooled...), append(s.data, gaps.data...), append(s.hours, gaps.hours...), true
+		s.hasBare = s.hasBare || gaps.hasBare
 	}
 }

@@ -27,29 +27,28 @@ type reading struct {
 	number float64
 	backend.Detail
 	// mayBeGap says that it counts only if its sensor turns out to have words.
-	mayBeGap bool
-	// isOfBad counts only for a status, and says that its reading is bad.
-	isOfBad bool
+	mayBeGap  bool
+	hasStatus bool
 }
 
 // record is a reading's time and value, which is the reason to reject it, a separator, and the text or the number.
 type record struct {
-	at    int64
-	value string
+	at        int64
+	value     string
+	hasStatus bool
 }
 
 // blockRecord is one whose key and value end at those places in a block's data.
 type blockRecord struct {
 	moment
 	keyEnd, end int
+	hasStatus   bool
 }
 
 func (b *block) addReading(r *reading) {
 	kind, reason := readingsKind, string(r.Reject)
 	if r.Status {
-		if kind = statusesKind; r.isOfBad && reason == "" {
-			reason = ofBadReading
-		}
+		kind = statusesKind
 	}
 	if r.mayBeGap {
 		b.data = append(b.data, gapMark...)
@@ -64,7 +63,7 @@ func (b *block) addReading(r *reading) {
 	} else {
 		b.data = binary.LittleEndian.AppendUint64(b.data, math.Float64bits(r.number))
 	}
-	b.records = append(b.records, blockRecord{r.when, keyEnd, len(b.data)})
+	b.records = append(b.records, blockRecord{r.when, keyEnd, len(b.data), r.hasStatus})
 }
 
 // series holds one sensor's records in the order of the files: those at the offsets in spooled, and then those in data.
@@ -72,9 +71,9 @@ type series struct {
 	key     string
 	spooled [][2]int64
 	data    []byte
-	// hasSound says that some reading had no reason to be rejected. gapWords counts the texts of a series under gapMark.
-	hasSound bool
-	gapWords map[string]int
+	// hasSound says that some reading had no reason to be rejected, and hasBare that some had no status. gapWords counts the texts of a series under gapMark.
+	hasSound, hasBare bool
+	gapWords          map[string]int
 	// hours holds the readings whose times only their order can settle.
 	hours []*repeatedHour
 	// file is the number of the last that had a reading. Its times are in seen, and its hours start at firstHour.
@@ -100,7 +99,7 @@ func (im *Importer) hold(b *block) (err error) {
 			}
 		}
 		s = s.next
-		s.add(im.files, r.moment, b.data[r.keyEnd:r.end])
+		s.add(im.files, r.moment, b.data[r.keyEnd:r.end], r.hasStatus)
 		im.bytes, start = im.bytes+9+r.end-r.keyEnd, r.end
 	}
 	if im.bytes < im.heldBytes {
@@ -147,7 +146,7 @@ func (im *Importer) unspool(place [2]int64) ([]byte, error) {
 	return snappy.Decode(nil, packed)
 }
 
-func (s *series) add(file int, when moment, value []byte) {
+func (s *series) add(file int, when moment, value []byte, hasStatus bool) {
 	if s.file != file {
 		s.file, s.seen, s.firstHour = file, stretch{}, len(s.hours)
 	}
@@ -161,12 +160,17 @@ func (s *series) add(file int, when moment, value []byte) {
 	}
 	switch {
 	case own != nil:
-		own.readings, own.isScattered = append(own.readings, record{when.at, string(value)}), own.after.count > 0
+		own.readings, own.isScattered = append(own.readings, record{when.at, string(value), hasStatus}), own.after.count > 0
 	case when.repeat != 0:
-		s.hours = append(s.hours, &repeatedHour{file: file, repeat: when.repeat, before: s.seen, readings: []record{{when.at, string(value)}}})
+		s.hours = append(s.hours, &repeatedHour{file: file, repeat: when.repeat, before: s.seen, readings: []record{{when.at, string(value), hasStatus}}})
 	default:
-		s.data = append(binary.AppendUvarint(binary.LittleEndian.AppendUint64(s.data, uint64(when.at)), uint64(len(value))), value...)
+		head := uint64(len(value)) << 1
+		if hasStatus {
+			head++
+		}
+		s.data = append(binary.AppendUvarint(binary.LittleEndian.AppendUint64(s.data, uint64(when.at)), head), value...)
 	}
+	s.hasBare = s.hasBare || !hasStatus
 	s.seen.add(when.at)
 	if s.hasSound = s.hasSound || value[0] == separator[0]; s.gapWords != nil {
 		s.gapWords[string(value[len(separator):])]++
@@ -176,9 +180,9 @@ func (s *series) add(file int, when moment, value []byte) {
 
 func appendRecords(records []record, data []byte) []record {
 	for text, at := string(data), 0; at < len(data); {
-		size, width := binary.Uvarint(data[at+8:])
-		start := at + 8 + width
-		records, at = append(records, record{int64(binary.LittleEndian.Uint64(data[at:])), text[start : start+int(size)]}), start+int(size)
+		head, width := binary.Uvarint(data[at+8:])
+		start, size := at+8+width, int(head>>1)
+		records, at = append(records, record{int64(binary.LittleEndian.Uint64(data[at:])), text[start : start+size], head&1 != 0}), start+size
 	}
 	return records
 }
@@ -195,7 +199,7 @@ func (im *Importer) visit(s *series, take func([]record) error) error {
 			return err
 		}
 	}
-	records, s.data = appendRecords(records, s.data), nil
+	records = appendRecords(records, s.data)
 	for _, hour := range s.hours {
 		records = append(records, hour.readings...)
 	}

@@ -222,11 +222,11 @@ func (d *readingsDecoder) takeCell(b *block, r *row, column int, to *reading) (e
 		}
 		to.sensor = names.([4]string)
 	}
+	to.hasStatus = status != ""
 	if err = cmp.Or(err, valueErr); err == nil && present {
 		err = cmp.Or(d.agreeOnKind(to), d.add(b, to))
 	}
 	if status != "" && (present || to.Reject != "") {
-		to.isOfBad = to.Reject == backend.RejectedBad
 		to.sensor[sensorColumn], to.Detail = quality.Sensor(to.sensor[sensorColumn]), backend.Detail{Status: true, IsText: true, Text: status}
 		if err = cmp.Or(err, d.add(b, to)); err == nil && d.codes == quality.Unstated && status[0] <= '9' && d.isZero(status) {
 			b.noteZero(to)

@@ -75,7 +75,7 @@ func (im *Importer) loadRows(ctx context.Context, s *sheet, text io.Reader) erro
 			}
 			keyEnd := len(b.data) + len(key)
 			b.data = client.AppendCopyRow(append(b.data, key...), encoded)
-			b.records = append(b.records, blockRecord{moment{at: int64(r.line)}, keyEnd, len(b.data)})
+			b.records = append(b.records, blockRecord{moment: moment{at: int64(r.line)}, keyEnd: keyEnd, end: len(b.data)})
 			return nil
 		})
 	})

@@ -35,24 +35,24 @@ func (im *Importer) Save(ctx context.Context, progress func(readings int)) error
 			return fmt.Errorf("%s: %w", strings.ReplaceAll(key[1:len(key)-1], separator, "/"), err)
 		}
 	}
-	// Statuses come last, since those of bad readings depend on the values that are stored.
+	// Statuses come first, so a stored value that has none is another's.
 	first, _ := slices.BinarySearch(keys, statusesKind)
-	if err := im.saveSeries(ctx, keys[:first], progress); err != nil {
+	end, _ := slices.BinarySearch(keys, rowsKind)
+	if err := im.saveSeries(ctx, keys[first:end], progress); err != nil {
 		return err
 	}
-	return im.saveSeries(ctx, keys[first:], progress)
+	return im.saveSeries(ctx, slices.Delete(keys, first, end), progress)
 }
 
 func (im *Importer) saveSeries(ctx context.Context, keys []string, progress func(readings int)) error {
 	var sending errgroup.Group
 	for nth, streams := 0, max(im.Options.Streams, 1); nth < streams; nth++ {
-		s := &sender{Importer: im, nth: nth, progress: progress, lookups: client.Link{Target: im.target, Nth: nth}}
+		s := &sender{Importer: im, nth: nth, progress: progress}
 		sending.Go(func() error {
-			defer s.lookups.Close()
 			for i, key := range keys {
 				// Rows are saved in order, by one connection.
 				if i*streams/len(keys) == nth && key[:1] != rowsKind || nth == 0 && key[:1] == rowsKind {
-					if err := im.visit(im.series[key], func(records []record) error { return s.gather(ctx, strings.Split(key, separator), records) }); err != nil {
+					if err := s.take(ctx, im.series[key], key); err != nil {
 						return err
 					}
 				}
@@ -63,12 +63,11 @@ func (im *Importer) saveSeries(ctx context.Context, keys []string, progress func
 	return sending.Wait()
 }
 
-// sender has one connection for writes, and one for lookups. It gathers readings whose keys start with the same group: their kind and their table.
+// sender has one connection. It gathers readings whose keys start with the same group: their kind and their table.
 type sender struct {
 	*Importer
 	progress func(readings int)
 	fence    client.Fence
-	lookups  client.Link
 	group    string
 	sound    []client.Series
 	// flawed holds the columns of the readings that go straight to the rejected ones.
@@ -76,31 +75,38 @@ type sender struct {
 	nth, gathered, repeats, bytes, refusedRows int
 }
 
-// gather takes a sensor's next readings, and leaves out those that repeat the one before.
-func (s *sender) gather(ctx context.Context, names []string, records []record) error {
+// take gathers a whole series, and frees its memory.
+func (s *sender) take(ctx context.Context, each *series, key string) (err error) {
+	var taken []int64
+	if strings.HasPrefix(key, statusesKind) {
+		if taken, err = s.bareTimes(key); err != nil {
+			return err
+		}
+	}
+	err = s.visit(each, func(records []record) error { return s.gather(ctx, strings.Split(key, separator), records, taken) })
+	each.data = nil
+	return err
+}
+
+// gather takes a sensor's next readings, and leaves out those that repeat the one before. Those at the taken times are conflicts.
+func (s *sender) gather(ctx context.Context, names []string, records []record, taken []int64) error {
 	if names[0][:1] == rowsKind {
 		return s.saveRows(ctx, names, records)
 	}
 	isText, sensor := s.has(client.TextTable, names[0][1:]), client.Sensor(names[1:])
-	taken, err := s.findTaken(ctx, names[0][1:], sensor, records)
-	if err != nil {
-		return err
-	}
 	for i, r := range records {
 		if s.group != names[0] || s.bytes >= sendBytes || len(s.flawed[0]) == rowsPerStatement {
 			if err := s.send(ctx); err != nil {
 				return err
 			}
 		}
-		if s.group, s.gathered, s.bytes = names[0], s.gathered+1, s.bytes+8+len(r.value); i > 0 && r == records[i-1] {
+		if s.group, s.gathered, s.bytes = names[0], s.gathered+1, s.bytes+8+len(r.value); i > 0 && r.at == records[i-1].at && r.value == records[i-1].value {
 			s.repeats++
 			continue
 		}
 		reason, text, _ := strings.Cut(r.value, separator)
-		if reason == ofBadReading {
-			if reason = ""; taken[r.at] {
-				reason = string(backend.RejectedConflict)
-			}
+		if _, isTaken := slices.BinarySearch(taken, r.at); isTaken && reason == "" {
+			reason = string(backend.RejectedConflict)
 		}
 		if reason != "" {
 			if !isText {
@@ -143,7 +149,7 @@ func (s *sender) send(ctx context.Context) error {
 		}
 		if err == nil && len(s.sound) > 0 {
 			err = s.fence.Write(ctx, connection, func() (err error) {
-				rejected, err = client.CopySeries(ctx, connection, table, s.sound, s.Options.Backfill)
+				rejected, err = client.CopySeries(ctx, connection, table, s.sound, client.CopyMode{Backfills: s.Options.Backfill, OnlyStatuses: s.group[:1] == statusesKind})
 				return err
 			})
 		}

@@ -7,7 +7,7 @@ import (
 	"shoal/internal/server/node/nodetest"
 )
 
-func TestABadStatusIsNotSavedBesideAnotherRowsValue(t *testing.T) {
+func TestAStatusIsNotSavedBesideAnotherRowsValue(t *testing.T) {
 	t.Parallel()
 	const header, untagged, bad = "time,n,quality\n", "1710324000,7,\n", "1710324000,-1,Bad\n"
 	cluster := nodetest.Start(t, 1)
@@ -21,6 +21,10 @@ func TestABadStatusIsNotSavedBesideAnotherRowsValue(t *testing.T) {
 		"one file": {[]string{header + untagged + bad}, "Bad conflict"},
 		"text":     {[]string{"time,sensor,value\n1710324000,n,on\n", "time,sensor,value,quality\n1710324000,n,off,Bad\n"}, "Bad conflict"},
 		"lines":    {[]string{header + untagged, "readings,plant=p,line=l,device=lines,quality=Bad n=-1 1710324000000000000\n"}, "Bad conflict"},
+		"good":     {[]string{header + untagged, header + "1710324000,9,Good\n"}, "Good conflict"},
+		"same":     {[]string{header + untagged, header + "1710324000,7,Uncertain\n"}, "Uncertain conflict"},
+		"second":   {[]string{header + untagged + "1710324000,9,Good\n"}, "Good conflict"},
+		"first":    {[]string{header + "1710324000,9,Good\n" + untagged, header + "1710324000,9,Good\n"}, "Good"},
 		"repeated": {[]string{header + bad, header + untagged, header + bad}, "Bad"},
 	} {
 		for i, file := range each.files {

@@ -1,0 +1,153 @@
+package readings
+
+import (
+	"context"
+	"math"
+	"slices"
+	"strings"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/storage/command"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/quality"
+)
+
+// A status is a text reading of its own. If its time has a value from another line and no status, it would be saved, and pass for that value's.
+// So it is withheld, as a conflict. Finding that out takes a read, which a live write is spared: a value that is its sensor's newest meets no other,
+// and under command.Unchecked a range leaves alone each device that has any other.
+
+func (s *readingStream) isStatus(r *backend.Reading) bool {
+	return s.options.OnlyStatuses || s.options.WithStatuses && r.IsStatus()
+}
+
+// guardStatuses withholds those that a range cannot guard, as when their own values are not sent to it. isLeft says that the others are left to the range.
+func (s *readingStream) guardStatuses(ctx context.Context, snapshot backend.Snapshot, sorted []backend.Reading, rejected []rejectedReading) (_ []backend.Reading, _ []rejectedReading, isLeft bool, err error) {
+	hasStatus, hasTwins := false, false
+	for i := 0; i < len(sorted) && !hasStatus && (s.options.WithStatuses || s.options.OnlyStatuses); i++ {
+		hasStatus = s.isStatus(&sorted[i])
+	}
+	if !hasStatus {
+		return sorted, rejected, false, nil
+	}
+	for i := 1; i < len(sorted) && !hasTwins; i++ {
+		hasTwins = sameMoment(&sorted[i-1], &sorted[i])
+	}
+	var lines map[int32]bool
+	if isLeft = !s.options.OnlyStatuses && !hasTwins && fitsOneChunk(sorted); isLeft {
+		if len(rejected) == 0 {
+			return sorted, rejected, true, nil
+		}
+		lines = map[int32]bool{}
+		for i := range rejected {
+			lines[rejected[i].Line] = true
+		}
+	}
+	sorted, rejected, err = s.withholdStatuses(ctx, snapshot, sorted, rejected, lines)
+	return sorted, rejected, isLeft, err
+}
+
+func sameMoment(a, b *backend.Reading) bool { return a.Time == b.Time && sameSensor(a, b) }
+
+// atMoment returns those of some sorted readings that have one's sensor and time.
+func atMoment(sorted []backend.Reading, r backend.Reading) []backend.Reading {
+	r.Line = math.MinInt32
+	first, _ := slices.BinarySearchFunc(sorted, r, compareForAppend)
+	end := first
+	for end < len(sorted) && sameMoment(&sorted[end], &r) {
+		end++
+	}
+	return sorted[first:end]
+}
+
+func ofLine(readings []backend.Reading, line int32) *backend.Reading {
+	if i := slices.IndexFunc(readings, func(r backend.Reading) bool { return r.Line == line }); i >= 0 {
+		return &readings[i]
+	}
+	return nil
+}
+
+// suspect is a status that may stand beside another line's value. own is its line's value, if that is to be saved.
+type suspect struct {
+	status, own                   *backend.Reading
+	hasValue, isRepeat, hasStatus bool
+}
+
+// withholdStatuses moves such statuses from sorted to rejected, and with them the values that would pass for repeats. Unless lines is nil, it looks only at those.
+func (s *readingStream) withholdStatuses(ctx context.Context, snapshot backend.Snapshot, sorted []backend.Reading, rejected []rejectedReading, lines map[int32]bool) ([]backend.Reading, []rejectedReading, error) {
+	var suspects []suspect
+	// The Line of each is the position of its suspect.
+	var asked []backend.Reading
+	numbersOf := numberTables(snapshot.Catalog, s.tables)
+	for i := range sorted {
+		if status := &sorted[i]; s.isStatus(status) && (lines == nil || lines[status.Line]) {
+			first, each := len(asked), suspect{status: status}
+			asked = each.appendQuestions(asked, sorted, numbersOf[status.Table])
+			for j := first; j < len(asked); j++ {
+				asked[j].Line = int32(len(suspects))
+			}
+			suspects = append(suspects, each)
+		}
+	}
+	if len(asked) == 0 {
+		return sorted, rejected, nil
+	}
+	sortForAppend(asked)
+	s.checked = max(s.checked, snapshot.Stamp)
+	verdicts, err := s.compare(ctx, command.Terms{}, asked)
+	for i, v := range verdicts {
+		if each := &suspects[asked[i].Line]; v != vacant && asked[i].Sensor == each.status.Sensor {
+			each.hasStatus = true
+		} else if v != vacant {
+			each.hasValue, each.isRepeat = true, v == sameValue
+		}
+	}
+	for _, each := range suspects {
+		if each.hasValue && !each.hasStatus {
+			backend.Reject(each.status, backend.RejectedConflict, "the sensor has a value at the same time that came with no status")
+			if each.isRepeat && each.own != nil {
+				backend.Reject(each.own, backend.RejectedConflict, backend.OneHasStatus)
+			}
+		}
+	}
+	sorted, withheld := setAside(sorted, snapshot)
+	return sorted, append(rejected, withheld...), err
+}
+
+// appendQuestions notes what earlier lines have at the status's time, and appends what is to be looked for among the stored readings.
+func (each *suspect) appendQuestions(asked, sorted []backend.Reading, numbers catalog.TableID) []backend.Reading {
+	text := *each.status
+	text.Sensor, text.Detail = strings.TrimSuffix(text.Sensor, quality.Suffix), anyText
+	places := []backend.Reading{text}
+	if numbers != 0 {
+		places = append(places, backend.Reading{Device: text.Device, Table: numbers, Sensor: text.Sensor, Time: text.Time})
+	}
+	for _, place := range places {
+		sent := atMoment(sorted, place)
+		own := ofLine(sent, text.Line)
+		if len(sent) > 0 && sent[0].Line < text.Line && ofLine(atMoment(sorted, *each.status), sent[0].Line) == nil {
+			each.hasValue, each.isRepeat = true, own != nil && sameValues(own, &sent[0])
+		}
+		if own != nil {
+			each.own = own
+			return append(asked, *each.status, *own)
+		}
+	}
+	return append(append(asked, *each.status), places...)
+}
+
+func sameValues(a, b *backend.Reading) bool {
+	one, _ := a.Text()
+	other, _ := b.Text()
+	return one == other && sameNumber(a.Value, b.Value)
+}
+
+// numberTables returns, for those of some tables that keep another's texts, that other.
+func numberTables(tables *catalog.Catalog, ids []catalog.TableID) map[catalog.TableID]catalog.TableID {
+	numbersOf := map[catalog.TableID]catalog.TableID{}
+	for _, table := range tables.Tables {
+		if table.Text != 0 && slices.Contains(ids, table.Text) {
+			numbersOf[table.Text] = table.ID
+		}
+	}
+	return numbersOf
+}
