@@ -35,9 +35,9 @@ func TestSuccessMeansKept(t *testing.T) {
 		{"grades", "@,quality=A n=7 T0\n@,quality=B n=7 T0", 400, "2 readings saved, 1 kept in rejected_text_readings", "n 7; n.quality A; n.quality B conflict"},
 		{"grades", "@,quality=C n=7 T0", 400, "of the quality tag", "n 7; n.quality A; n.quality B conflict; n.quality C conflict"},
 		{"grades", "@,quality=Bad n=7 T0", 400, "line 1: conflict", "n 7; n.quality A; n 7 bad; n.quality B conflict; n.quality Bad conflict; n.quality C conflict"},
-		{"untagged", "@ n=7 T0\n@,quality=A n=7 T0", 400, "only one of them has a quality tag", "n 7; n.quality A; n 7 conflict"},
+		{"untagged", "@ n=7 T0\n@,quality=A n=7 T0", 400, "only one of them has a quality tag", "n 7; n 7 conflict; n.quality A conflict"},
 		{"first", "@,quality=A n=7 T0\n@,quality=A n=7 T0\n@ m=1,s=\"on\" T0\n@ m=1 T0", 204, "", "m 1; n 7; n.quality A; s on"},
-		{"first", "@ n=7,m=1 T0\n@,quality=A s=\"on\" T0", 400, "1 readings saved, 2 kept", "m 1; n 7; n.quality A; s.quality A; s on; n 7 conflict; s on conflict"},
+		{"first", "@ n=7,m=1 T0\n@,quality=A s=\"on\" T0", 400, "1 readings saved, 2 kept", "m 1; n 7; n.quality A; s on; n 7 conflict; s.quality A conflict; s on conflict"},
 		{"mended", "@,quality=Fault n=-1 T0\n@,quality=Good n=7 T0", 400, "of the quality tag", "n 7; n.quality Fault; n -1 bad; n.quality Good conflict"},
 		{"both", "@,quality=Good n=2 T1", 204, "", "n 2; n.quality Good"},
 		{"both", "@,quality=Good n=1 T0", 400, "0 readings saved, 1 kept in rejected_readings,", "n 2; n.quality Good; n 1 late; n.quality Good late"},
@@ -62,7 +62,7 @@ func TestSuccessMeansKept(t *testing.T) {
 			t.Errorf("%s: kept %s", step.body, kept)
 		}
 	}
-	if metrics := send(t, "GET", cluster.HTTPURL(0)+"/metrics", "", "Authorization", "Token "+cluster.Keys.Admin.Token); !strings.Contains(metrics.body, "\nshoal_rejected_readings_total 22\n") {
+	if metrics := send(t, "GET", cluster.HTTPURL(0)+"/metrics", "", "Authorization", "Token "+cluster.Keys.Admin.Token); !strings.Contains(metrics.body, "\nshoal_rejected_readings_total 24\n") {
 		t.Error("the rejected readings are not counted")
 	}
 }
