@@ -43,7 +43,7 @@ func (p *planner) planCopy(node *pg.CopyStmt) error {
 	layout, err := copyformat.NewLayout(node, plan.Map(bound.Positions, func(position int) catalog.Column { return table.Columns[position] }))
 	in := &copyIn{change: newChange(p.catalog, bound.Statement, newProgram(bound.Query)), load: bound, layout: layout, backfills: backfills, onlyStatuses: onlyStatuses}
 	p.role, p.needs, p.run, p.usesTables = bound.Role, bound.Needs, in.run, true
-	if onlyStatuses && !(table.Kind == catalog.SeriesTable && table.HoldsText()) {
+	if onlyStatuses && (table.Kind != catalog.SeriesTable || !table.HoldsText()) {
 		return sqlstate.Errorf(pgerrcode.WrongObjectType, "COPY with STATUSES needs a table of text readings, and %q is none", table.Name)
 	}
 	if backfills && err == nil {
