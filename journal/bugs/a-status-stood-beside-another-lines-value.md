@@ -17,3 +17,4 @@
 **Tests.** `TestAStatusIsNotSavedBesideAnEarlierValue`, `TestAStatusIsNotSavedBesideAnotherRowsValue`.
 
 **Cost.** A device of a tagged post that has a late or repeated reading takes one more read and one more command.
+On three nodes that share two cores, the median of 150 posts of 1,000 readings, in three alternate runs: tagged ones took 3.7 to 3.8 ms before and after, and the same posts sent again took 7.6 ms before and 15.6 to 15.7 ms after.
