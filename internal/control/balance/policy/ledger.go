@@ -22,8 +22,8 @@ const (
 	// it takes moveBurst replicas at once, and then one in every moveEvery.
 	moveBurst, moveEvery = 3, time.Minute
 	// A zone that returns has all its voters to take back, and no range is short of one meanwhile.
-	// So a node takes one in every refillEvery, for each of its cores.
-	refillEvery = 6 * time.Second
+	// So a node takes one in every refillEvery, for each of its cores. One that weighs less than refillWeight counts in proportion.
+	refillEvery, refillWeight = 6 * time.Second, 10_000
 )
 
 // claimEcho is how long a finished move takes to show in a node's own figures. A replica's
@@ -183,7 +183,7 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 		l.spentUntil = max(l.spentUntil, now) + moveEvery
 	}
 	if claim.Purpose == ForZones {
-		l.nextRefill = now + refillEvery/time.Duration(max(own.Cores, 1))
+		l.nextRefill = now + refillEvery*time.Duration(min(claim.Weight, refillWeight))/refillWeight/time.Duration(max(own.Cores, 1))
 	}
 	if l.entries == nil {
 		l.entries = map[topology.RangeID]ledgerEntry{}

@@ -1,0 +1,25 @@
+package policy
+
+import (
+	"testing"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/topology"
+)
+
+func TestAZoneThatReturnsTakesSmallVotersBackSooner(t *testing.T) {
+	for sensors, want := range map[int64]int{0: 60, 2500: 30, 50_000: 10} {
+		var ledger Ledger
+		taken := 0
+		for now := time.Duration(0); now < time.Minute; now += time.Second {
+			claim := &Claim{Range: topology.RangeID(1), Purpose: ForZones, Weight: Weight(sensors, 0)}
+			if ledger.Admit(now, claim, Target, backend.NodeLoad{Cores: 1}, new(Cluster)) {
+				taken++
+			}
+		}
+		if taken != want {
+			t.Errorf("a node took %d voters of %d sensors in a minute", taken, sensors)
+		}
+	}
+}
