@@ -47,6 +47,8 @@ type execution struct {
 	// only is set while a DELETE starts again for some devices.
 	only *exec.Devices
 	sink Sink
+	// vectors is the sink again, while a query is answered.
+	vectors VectorSink
 	// last is set if an implicit transaction ends with this statement.
 	last bool
 	// first is set if no earlier statement of the transaction took a snapshot.
@@ -365,17 +367,34 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 
 // emit sends rows of the result.
 func (x *execution) emit(rows [][]types.Value) error {
+	if err := x.beforeRows(len(rows)); err != nil {
+		return err
+	}
+	defer x.session.held.noteWork()
+	return x.sink.Rows(rows)
+}
+
+// Vectors implements exec.VectorSink.
+func (x *execution) Vectors(columns []*types.Vector, picked []int32, n int) error {
+	if err := x.beforeRows(n); err != nil {
+		return err
+	}
+	defer x.session.held.noteWork()
+	return x.vectors.Vectors(columns, picked, n)
+}
+
+// beforeRows checks that so many more may be sent, which the client may then take any time over.
+func (x *execution) beforeRows(n int) error {
 	if err := x.confirm(); err != nil {
 		return err
 	}
 	if err := x.authorizeMoreRows(); err != nil {
 		return err
 	}
-	x.rows += int64(len(rows))
+	x.rows += int64(n)
 	x.holdForResult()
 	x.session.held.noteIdle()
-	defer x.session.held.noteWork()
-	return x.sink.Rows(rows)
+	return nil
 }
 
 func (x *execution) notice(format string, args ...any) {

@@ -51,6 +51,9 @@ func (x *execution) answer(p *program) (err error) {
 	defer x.holdForCalls(p)()
 	sink, ok := x.sink.(LimitedSink)
 	if env.InParts = ok && sink.HasLimit(); !env.InParts {
+		if vectors, ok := x.sink.(VectorSink); ok && vectors.TakesVectors() {
+			x.vectors, env.Vectors = vectors, x
+		}
 		return compiled.Run(x.ctx, env, x.emit)
 	}
 	awaitRoom := func() error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 
+	"shoal/internal/sql/exec"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -63,6 +64,13 @@ type LimitedSink interface {
 	HasLimit() bool
 	// AwaitRoom suspends the portal, as Rows would at the next row, if the current fetch has all its rows.
 	AwaitRoom() error
+}
+
+// VectorSink is a Sink that may take a query's rows as they lie in their columns, which spares a copy of each.
+type VectorSink interface {
+	exec.VectorSink
+	// TakesVectors reports whether it does so for the current result.
+	TakesVectors() bool
 }
 
 // PipelinedInput is the input of a COPY whose client shows only afterwards whether the transaction ends with it.

@@ -63,16 +63,36 @@ func (s *resultSink) Rows(rows [][]types.Value) error {
 		if err := s.awaitRoom(rows); err != nil {
 			return err
 		}
-		s.sent++
-		c.out = s.appendRow(c.out, row)
-		if len(c.out) < flushBytes {
-			continue
+		out, zone := s.beginRow(), c.session.Zone()
+		for i := range s.columns {
+			out = s.appendCell(out, i, row[i], zone)
 		}
-		if err := cmp.Or(c.flush(), c.session.Yield()); err != nil {
+		if err := s.endRow(out); err != nil {
 			return err
 		}
 	}
 	return c.broken
+}
+
+// TakesVectors implements sql.VectorSink.
+func (s *resultSink) TakesVectors() bool { return s.limit == 0 }
+
+// Vectors implements sql.VectorSink.
+func (s *resultSink) Vectors(columns []*types.Vector, picked []int32, n int) error {
+	zone := s.connection.session.Zone()
+	for row := range n {
+		if picked != nil {
+			row = int(picked[row])
+		}
+		out := s.beginRow()
+		for i, v := range columns[:len(s.columns)] {
+			out = s.appendCell(out, i, v.Get(row), zone)
+		}
+		if err := s.endRow(out); err != nil {
+			return err
+		}
+	}
+	return s.connection.broken
 }
 
 // HasLimit implements sql.LimitedSink.
@@ -95,26 +115,36 @@ func (s *resultSink) awaitRoom(rows [][]types.Value) error {
 	return err
 }
 
-// appendRow writes a DataRow in place, to spare a buffer for each cell.
-func (s *resultSink) appendRow(out []byte, row []types.Value) []byte {
-	zone := s.connection.session.Zone()
-	message := len(out) + 1
-	out = binary.BigEndian.AppendUint16(append(out, 'D', 0, 0, 0, 0), uint16(len(s.columns)))
-	for i, column := range s.columns {
-		cell := len(out)
-		out = binary.BigEndian.AppendUint32(out, math.MaxUint32) // The length of NULL.
-		if row[i].IsNull() {
-			continue
-		}
-		if s.formats.of(i) == pgproto3.BinaryFormat {
-			out = types.AppendBinary(out, column.Type, row[i])
-		} else {
-			out = types.AppendText(out, column.Type, row[i], zone)
-		}
-		binary.BigEndian.PutUint32(out[cell:], uint32(len(out)-cell-4))
+// beginRow returns the output with the start of a DataRow. That is written in place, to spare a buffer for each cell.
+func (s *resultSink) beginRow() []byte {
+	return binary.BigEndian.AppendUint16(append(s.connection.out, 'D', 0, 0, 0, 0), uint16(len(s.columns)))
+}
+
+func (s *resultSink) appendCell(out []byte, column int, value types.Value, zone *types.Zone) []byte {
+	cell := len(out)
+	out = binary.BigEndian.AppendUint32(out, math.MaxUint32) // The length of NULL.
+	switch {
+	case value.IsNull():
+		return out
+	case s.formats.of(column) == pgproto3.BinaryFormat:
+		out = types.AppendBinary(out, s.columns[column].Type, value)
+	default:
+		out = types.AppendText(out, s.columns[column].Type, value, zone)
 	}
-	binary.BigEndian.PutUint32(out[message:], uint32(len(out)-message))
+	binary.BigEndian.PutUint32(out[cell:], uint32(len(out)-cell-4))
 	return out
+}
+
+// endRow takes the output with all the row's cells.
+func (s *resultSink) endRow(out []byte) error {
+	c := s.connection
+	message := len(c.out) + 1
+	binary.BigEndian.PutUint32(out[message:], uint32(len(out)-message))
+	c.out = out
+	if s.sent++; len(out) < flushBytes {
+		return nil
+	}
+	return cmp.Or(c.flush(), c.session.Yield())
 }
 
 func (s *resultSink) Complete(tag string) error {

@@ -42,9 +42,10 @@ func (o operand) compact(r rows) (*types.Vector, error) {
 
 // value evaluates an expression that reads no column of its own input.
 func (o operand) value() (types.Value, error) {
-	// A parameter's way through a vector is several cache misses.
-	if u, ok := o.evaluator.(*uniform); ok && u.isParam && u.x.failures == nil && u.x.params[u.param].Kind() == u.kind {
-		return u.x.params[u.param], nil
+	if g, ok := o.evaluator.(*given); ok {
+		if value, err := g.get(); err != nil || value.Kind() == g.kind {
+			return value, err
+		}
 	}
 	v, err := o.eval(rows{n: 1})
 	if err != nil {
@@ -126,12 +127,8 @@ func (b builder) expr(e plan.Expr, from source) operand {
 	}
 	b.x.addPart()
 	o := b.bareExpr(e, from)
-	if o.variation != perRow {
-		param, isParam := e.(plan.Param)
-		o.evaluator = &uniform{
-			x: b.x, inner: o.evaluator, cached: o.variation == perRun, wide: *newVector(e.ResultType()),
-			isParam: isParam, param: int32(param.Index), kind: e.ResultType().Kind(),
-		}
+	if _, isGiven := o.evaluator.(*given); o.variation != perRow && !isGiven {
+		o.evaluator = &uniform{x: b.x, inner: o.evaluator, cached: o.variation == perRun, kind: e.ResultType().Kind()}
 	}
 	o.evaluator = b.x.counting(o.evaluator)
 	return o
@@ -143,11 +140,9 @@ func (b builder) bareExpr(e plan.Expr, from source) operand {
 	case plan.Column:
 		return b.columnExpr(e, from)
 	case plan.Const:
-		out := newVector(e.Type)
-		column.Fill(out, e.Value, 1)
-		return operand{&columnRead{source: out}, perRun}
+		return operand{&given{x: b.x, kind: e.Type.Kind(), param: none, constant: e.Value}, perRun}
 	case plan.Param:
-		return operand{&paramRead{b.x, e.Index, *newVector(e.Type)}, perRun}
+		return operand{&given{x: b.x, kind: e.Type.Kind(), param: int32(e.Index)}, perRun}
 	case plan.KeyName:
 		return operand{&keyName{number: b.expr(e.Device, from), key: keyColumns{replica: b.x.replica}, part: e.Part}, perRow}
 	case *plan.Call:
@@ -201,14 +196,11 @@ type uniform struct {
 	x      *execution
 	inner  evaluator
 	cached bool
-	// If the expression is just a parameter, param is its index.
-	isParam bool
-	kind    types.Kind
-	param   int32
-	epoch   uint64
-	one     *types.Vector
-	// wide holds filled copies of one.
-	wide   types.Vector
+	kind   types.Kind
+	epoch  uint64
+	one    *types.Vector
+	// wide, unless it is nil, holds filled copies of one.
+	wide   *types.Vector
 	filled int
 }
 
@@ -222,37 +214,70 @@ func (u *uniform) eval(r rows) (_ *types.Vector, err error) {
 	if r.n == 1 {
 		return u.one, nil
 	}
+	if u.wide == nil {
+		u.wide = &types.Vector{Kind: u.kind}
+	}
 	if u.filled != r.n || !u.cached {
-		column.Fill(&u.wide, u.one.Get(0), r.n)
+		column.Fill(u.wide, u.one.Get(0), r.n)
 		u.filled = r.n
 	}
-	return &u.wide, nil
+	return u.wide, nil
 }
 
 type columnRead struct {
 	source *types.Vector
-	out    types.Vector
+	// out is nil until some rows are picked.
+	out *types.Vector
 }
 
 func (c *columnRead) eval(r rows) (*types.Vector, error) {
 	if r.picked == nil {
 		return c.source, nil
 	}
+	if c.out == nil {
+		c.out = new(types.Vector)
+	}
 	c.out.Kind = c.source.Kind
-	column.Truncate(&c.out)
-	column.Append(&c.out, c.source, r.picked)
-	return &c.out, nil
+	column.Truncate(c.out)
+	column.Append(c.out, c.source, r.picked)
+	return c.out, nil
 }
 
-type paramRead struct {
-	x     *execution
-	index int
-	out   types.Vector
+// given is a parameter, or a constant. Most are only asked for their value, and then never get a vector.
+type given struct {
+	x *execution
+	// param is none for a constant.
+	param    int32
+	kind     types.Kind
+	constant types.Value
+	// out holds copies of the value that it had in epoch.
+	out   *types.Vector
+	epoch uint64
 }
 
-func (p *paramRead) eval(rows) (*types.Vector, error) {
-	column.Fill(&p.out, p.x.params[p.index], 1)
-	return &p.out, p.x.failures[p.index]
+func (g *given) get() (types.Value, error) {
+	if g.param == none {
+		return g.constant, nil
+	}
+	if g.x.failures != nil {
+		return g.x.params[g.param], g.x.failures[int(g.param)]
+	}
+	return g.x.params[g.param], nil
+}
+
+func (g *given) eval(r rows) (*types.Vector, error) {
+	if g.out == nil {
+		g.out = &types.Vector{Kind: g.kind}
+	} else if g.out.Len() == r.n && (g.param == none || g.epoch == g.x.epoch) {
+		return g.out, nil
+	}
+	value, err := g.get()
+	if err != nil {
+		return nil, err
+	}
+	column.Fill(g.out, value, r.n)
+	g.epoch = g.x.epoch
+	return g.out, nil
 }
 
 type call struct {

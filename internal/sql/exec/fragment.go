@@ -28,6 +28,8 @@ type Executor struct {
 	Memory *memory.Budget
 	// LeastLine is the fewest devices that are read as a whole line. It too is set before the Executor is used.
 	LeastLine int
+	// Plain builds an operator for each node of a plan, which is slower. Tests compare step.go with that. It too is set before.
+	Plain bool
 
 	mu sync.RWMutex
 	// fragments is keyed by the encoded form.
@@ -148,7 +150,7 @@ func (e *Executor) takeTree(ctx context.Context, f *fragment, views []scan.View)
 	user := cpu.From(ctx).User()
 	tree = f.idle.get()
 	if tree == nil || !tree.resume(e.Memory.Reserve(memory.Queries, user)) {
-		if tree, err = newFragmentTree(ctx, e.Memory.Reserve(memory.Queries, user), f.plan); err != nil {
+		if tree, err = newFragmentTree(ctx, e.Memory.Reserve(memory.Queries, user), f.plan, e.Plain); err != nil {
 			return nil, err
 		}
 	}
@@ -195,7 +197,7 @@ func (e *Executor) lookup(encoded []byte) (*fragment, error) {
 	return f, nil
 }
 
-func newFragmentTree(ctx context.Context, held memory.Reservation, f plan.Fragment) (*fragmentTree, error) {
+func newFragmentTree(ctx context.Context, held memory.Reservation, f plan.Fragment, plain bool) (*fragmentTree, error) {
 	scanned, _ := scansOf(f)
 	t := &fragmentTree{scanned: scanned, rollups: rollupsOf(f)}
 	t.operators = held
@@ -216,10 +218,11 @@ func newFragmentTree(ctx context.Context, held memory.Reservation, f plan.Fragme
 		return err
 	}
 	return t, t.build(ctx, held, func(b builder) {
-		b.stops = f.Stops
+		b.stops, b.plain = f.Stops, plain
 		t.root = b.operator(f.Root)
 		t.columns = columnsOf(t.root, f.Root.Output())
 		t.state.encoder = b.encoder(f.Root, t.root, &t.state.out)
+		t.root = unrenamed(t.root)
 	})
 }
 

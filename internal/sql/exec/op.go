@@ -157,6 +157,8 @@ type builder struct {
 	stops bool
 	// changesSession is set if some call in the plan does.
 	changesSession bool
+	// plain is the Executor's Plain.
+	plain bool
 	// profile is set for EXPLAIN ANALYZE.
 	profile map[plan.Node]*measured
 }

@@ -2,7 +2,6 @@ package exec
 
 import (
 	"cmp"
-	"slices"
 
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
@@ -24,23 +23,18 @@ type grouper struct {
 	// heads holds the keys of the rows that are no repeats.
 	repeats column.Repeats
 	heads   []*types.Vector
-	// apart says that each row is a group by itself. Their keys are then only stored, and stored counts them.
-	apart   bool
-	stored  int
-	numbers []int32
 	// whole is the grouping of rows that have no keys: a group and an end.
 	whole [2]int32
 }
 
 func (b builder) aggregate(n *plan.Aggregate) operator {
-	n = sharingCommon(n)
+	if n = sharingCommon(n); b.groupsAreRows(n) {
+		return b.rowAggregate(n)
+	}
 	input, keys := b.operator(n.Input), exprsOf(n.Groups)
 	g := &grouper{x: b.x, outputs: newOutputs(n.Output()), input: input, keys: b.operands(keys, input)}
-	if device, ok := plan.OneRowEach(n.Input, keys); ok && len(keys) > 0 {
-		g.apart = b.x.replica.single || slices.Contains(keys, plan.Expr(device))
-	}
 	hashed := keys
-	if !g.apart && len(keys) > 1 && isDeviceNumber(keys[0], n.Input) && b.x.replica.single {
+	if len(keys) > 1 && isDeviceNumber(keys[0], n.Input) && b.x.replica.single {
 		g.device, hashed = g.vectors[0], keys[1:]
 	}
 	g.groups, g.heads = tableFor(hashed), vectorsFor(hashed)
@@ -66,13 +60,11 @@ func (g *grouper) count() int {
 	if len(g.keys.list) == 0 {
 		return 1
 	}
-	return g.groups.Len() + g.stored
+	return g.groups.Len()
 }
 
 func (g *grouper) run(next sink) error {
-	if g.stored = 0; g.apart {
-		truncate(g.vectors[:len(g.keys.list)])
-	} else if len(g.keys.list) > 0 {
+	if len(g.keys.list) > 0 {
 		g.groups.Reset()
 	}
 	for _, call := range g.calls {
@@ -107,11 +99,6 @@ func (g *grouper) group(r rows) (grouping, error) {
 	}
 	if err := g.x.paceKeys(keys...); err != nil {
 		return grouping{}, err
-	}
-	if g.apart {
-		appendAll(g.vectors[:len(keys)], keys, nil)
-		g.numbers, g.stored = column.Consecutive(g.numbers, g.stored, g.stored+r.n), g.stored+r.n
-		return grouping{numbers: g.numbers}, nil
 	}
 	if g.device != nil && r.n > 0 {
 		g.device.Ints = append(g.device.Ints[:0], keys[0].Ints[0])

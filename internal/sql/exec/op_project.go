@@ -2,6 +2,7 @@ package exec
 
 import (
 	"math"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -41,24 +42,84 @@ type project struct {
 	outputs
 	retrier
 	input operator
+	// exprs follows outputs.
 	exprs []operand
 	next  sink
+	// passed has the columns that are the input's very vectors. Only those in passable can be.
+	passed   rename
+	passable []plan.Column
 }
 
 // rename is a projection that computes nothing, and so need not see the rows.
 type rename struct {
 	operator
+	from    source
 	columns []plan.Projection
 }
 
 func (b builder) project(n *plan.Project) operator {
 	input, own := b.operator(n.Input), n.Input.Output()
-	for _, p := range n.Columns {
-		if c, ok := p.Expr.(plan.Column); !ok || !plan.Has(own, c.ID) {
-			return &project{outputs: newOutputs(n.Output()), retrier: b.retrier(), input: input, exprs: b.operands(exprsOf(n.Columns), input).list}
-		}
+	if !slices.ContainsFunc(n.Columns, func(p plan.Projection) bool { return !isAmong(p.Expr, own) }) {
+		return &rename{unrenamed(input), input, n.Columns}
 	}
-	return &rename{input, n.Columns}
+	p := b.projection(input, own)
+	for _, c := range n.Columns {
+		p.compute(b, c.Column(), c.Expr)
+	}
+	return p.finish()
+}
+
+func isAmong(e plan.Expr, columns []plan.Column) bool {
+	c, ok := e.(plan.Column)
+	return ok && plan.Has(columns, c.ID)
+}
+
+func unrenamed(op operator) operator {
+	if r, ok := op.(*rename); ok {
+		return r.operator
+	}
+	return op
+}
+
+// projection begins one, of an input with the given columns.
+func (b builder) projection(input operator, columns []plan.Column) *project {
+	p := &project{retrier: b.retrier(), input: input, passed: rename{operator: unrenamed(input), from: input}}
+	if !bool(p.retrier) && !b.plain && picksNone(input) {
+		p.passable = columns
+	}
+	return p
+}
+
+// picksNone reports whether an operator always pushes all the rows of its vectors.
+func picksNone(op operator) bool {
+	switch op := unrenamed(op).(type) {
+	case *summaryScan, *project:
+		return true
+	case *join:
+		return !op.filtersLeft() && len(op.residual.conditions) == 0
+	}
+	return false
+}
+
+func (p *project) compute(b builder, c plan.Column, e plan.Expr) {
+	if isAmong(e, p.passable) {
+		p.passed.columns = append(p.passed.columns, plan.Projection{ID: c.ID, Expr: e})
+		return
+	}
+	p.add(c)
+	p.exprs = append(p.exprs, b.expr(e, p.input))
+}
+
+// finish returns the operator.
+func (p *project) finish() operator {
+	if p.input, p.passable = unrenamed(p.input), nil; len(p.exprs) == 0 {
+		return &p.passed
+	}
+	return p
+}
+
+func (p *project) column(c plan.Column) *types.Vector {
+	return sources{&p.outputs, &p.passed}.column(c)
 }
 
 func exprsOf(projections []plan.Projection) []plan.Expr {
@@ -68,7 +129,7 @@ func exprsOf(projections []plan.Projection) []plan.Expr {
 func (r *rename) column(c plan.Column) *types.Vector {
 	for _, p := range r.columns {
 		if original, ok := p.Expr.(plan.Column); ok && p.ID == c.ID {
-			return r.operator.column(original)
+			return r.from.column(original)
 		}
 	}
 	return nil

@@ -43,6 +43,9 @@ type sorter struct {
 	store
 	input operator
 	keys  sortKeys
+	// computed has those of the stored keys that are not among the store's columns, and computedAt their positions.
+	computed   []*types.Vector
+	computedAt []int
 	// wanted is how many of the first rows will be read.
 	wanted int
 	// trimmed says that the first wanted stored rows are in order, so that a row which
@@ -103,6 +106,10 @@ func (c *contest) accepts() builtin.Comparison {
 }
 
 func (b builder) sort(n *plan.Sort) operator {
+	if b.comesSorted(n) {
+		b.contest = nil
+		return b.operator(n.Input)
+	}
 	b.contest = &contest{first: n.Keys[0]}
 	b.contest.findStat(n.Input, n.Keys[0].Expr)
 	b.contest.sorter = b.sorter(b.operator(n.Input), n.Keys)
@@ -110,7 +117,15 @@ func (b builder) sort(n *plan.Sort) operator {
 }
 
 func (b builder) sorter(input operator, keys []plan.SortKey) *sorter {
-	return &sorter{store: b.store(input), input: input, keys: b.sortKeys(keys, input), wanted: math.MaxInt32}
+	s := &sorter{store: b.store(input), input: unrenamed(input), keys: b.sortKeys(keys, input), wanted: math.MaxInt32}
+	for i, key := range keys {
+		if c, ok := key.Expr.(plan.Column); ok && input.column(c) != nil {
+			s.keys.stored[i] = s.store.column(c)
+		} else {
+			s.computed, s.computedAt = append(s.computed, s.keys.stored[i]), append(s.computedAt, i)
+		}
+	}
+	return s
 }
 
 func (s *sorter) run(next sink) error {
@@ -131,13 +146,13 @@ func (s *sorter) load() error {
 
 func (s *sorter) clear() {
 	s.reset()
-	truncate(s.keys.stored)
+	truncate(s.computed)
 	s.trimmed = false
 }
 
 // keepLast drops all the stored rows but the last n.
 func (s *sorter) keepLast(n int) {
-	for _, vectors := range [][]*types.Vector{s.vectors, s.keys.stored} {
+	for _, vectors := range [][]*types.Vector{s.vectors, s.computed} {
 		for _, v := range vectors {
 			last := v.Slice(s.n-n, s.n)
 			column.Truncate(v)
@@ -177,9 +192,12 @@ func (s *sorter) contenders(keys []*types.Vector, n int) []int32 {
 }
 
 func (s *sorter) push(r rows) error {
-	keys, err := s.keys.exprs.eval(r)
-	if err != nil {
-		return err
+	var keys []*types.Vector
+	if s.trimmed || len(s.computed) > 0 {
+		var err error
+		if keys, err = s.keys.exprs.eval(r); err != nil {
+			return err
+		}
 	}
 	var positions []int32
 	if s.trimmed {
@@ -189,7 +207,9 @@ func (s *sorter) push(r rows) error {
 		s.kept.whole, s.kept.positions = r, positions
 		r = s.kept.rows()
 	}
-	appendAll(s.keys.stored, keys, positions)
+	for i, v := range s.computed {
+		column.Append(v, keys[s.computedAt[i]], positions)
+	}
 	if err := s.store.push(r); err != nil {
 		return err
 	}
@@ -199,7 +219,7 @@ func (s *sorter) push(r rows) error {
 			return err
 		}
 	}
-	return s.x.charge(&s.keysHeld, footprint(s.keys.stored)+column.SortBytes*s.n)
+	return s.x.charge(&s.keysHeld, footprint(s.computed)+column.SortBytes*s.n)
 }
 
 // trim drops the stored rows that cannot be wanted.
@@ -207,7 +227,7 @@ func (s *sorter) trim() error {
 	if err := s.sort(); err != nil {
 		return err
 	}
-	for _, vectors := range [][]*types.Vector{s.vectors, s.keys.stored} {
+	for _, vectors := range [][]*types.Vector{s.vectors, s.computed} {
 		for _, v := range vectors {
 			s.scratch.Gather(v, s.sorted)
 			*v, s.scratch = s.scratch, *v

@@ -68,6 +68,8 @@ type Env struct {
 	// Only, if set, narrows the reads of one table.
 	Only   *Devices
 	Params []types.Value
+	// Vectors, if set, takes the place of emit for rows that are short.
+	Vectors VectorSink
 	// Virtual returns the rows of a plan.Virtual.
 	Virtual func(name string) ([][]types.Value, error)
 	// Growing, if it is set and claims a plan.Virtual, takes the place of Virtual. It returns the rows so far, which
@@ -79,6 +81,12 @@ type Env struct {
 	MemoryLimit int
 	// Memory is what the run draws on at this node. It may be nil.
 	Memory *memory.Owner
+}
+
+// VectorSink takes rows as they lie in their columns, which are valid only during the call.
+type VectorSink interface {
+	// Vectors is given n rows. picked lists them, or is nil if they are the first.
+	Vectors(columns []*types.Vector, picked []int32, n int) error
 }
 
 // Changes is what a transaction has done to a table, as rows with all its columns. A
@@ -224,7 +232,7 @@ func newQueryTree(ctx context.Context, env *Env, root plan.Node, profile map[pla
 			b = b.stopping()
 		}
 		t.root = b.operator(root)
-		t.columns = columnsOf(t.root, root.Output())
+		t.columns, t.root = columnsOf(t.root, root.Output()), unrenamed(t.root)
 	})
 }
 
@@ -257,7 +265,30 @@ func writtenBytes(row []types.Value) (bytes int) {
 	return bytes
 }
 
+// areShort reports whether writing some rows out takes too little memory to count.
+func (t *queryTree) areShort(r rows) bool {
+	const mostBytes = 16 << 10
+	bytes := 0
+	for _, v := range t.columns {
+		switch v.Kind.Layout() {
+		case types.LayoutStrings:
+			for i := range r.n {
+				bytes += len(v.Strings[r.at(i)])
+			}
+		case types.LayoutValues:
+			for i := range r.n {
+				bytes += v.Values[r.at(i)].WrittenBytes()
+			}
+		default:
+		}
+	}
+	return bytes <= mostBytes
+}
+
 func (t *queryTree) push(r rows) error {
+	if sink := t.env.Vectors; sink != nil && r.n <= batchRows && t.areShort(r) {
+		return sink.Vectors(t.columns, r.picked, r.n)
+	}
 	for start := 0; start < r.n; start += batchRows {
 		n := min(r.n-start, batchRows)
 		t.cells, t.rows = slices.Grow(t.cells[:0], n*len(t.columns)), t.rows[:0]

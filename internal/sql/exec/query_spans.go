@@ -74,7 +74,7 @@ func (b *box) span() (keys.Span, int) {
 		names[fixed] = b[fixed].low
 	}
 	if fixed == len(b) {
-		return keys.Point(keys.Device(names[0], names[1], names[2])), fixed
+		return keys.DevicePoint(names[0], names[1], names[2]), fixed
 	}
 	span := keys.Prefix(names[:fixed]...)
 	if next := b[fixed]; next.bounded {

@@ -13,8 +13,8 @@ func OneRowEach(n Node, keys []Expr) (device Column, ok bool) {
 	case *RowScan:
 		return n.Devices.Number, n.Devices.Columns() != nil && len(n.Key) == 0
 	case *SummaryScan:
-		oneSensor := slices.Contains(keys, Expr(n.Sensor)) || slices.ContainsFunc(Conjuncts(n.Sensors), func(e Expr) bool { return fixes(e, n.Sensor) })
-		oneBucket := len(n.Roundings) == 0 || len(n.Roundings) == 1 && slices.ContainsFunc(keys, func(key Expr) bool { return isEvenRounding(key, n.Roundings[0]) })
+		oneSensor := slices.Contains(keys, Expr(n.Sensor)) || n.HasOneSensor()
+		oneBucket := len(n.Roundings) == 0 || slices.ContainsFunc(keys, n.IsBucket)
 		return n.Devices.Number, oneSensor && oneBucket && !n.MergesDevices
 	case *Filter:
 		return OneRowEach(n.Input, keys)
@@ -24,6 +24,16 @@ func OneRowEach(n Node, keys []Expr) (device Column, ok bool) {
 		}
 	}
 	return Column{}, false
+}
+
+// HasOneSensor reports whether the scan's conditions allow at most one.
+func (s *Series) HasOneSensor() bool {
+	return slices.ContainsFunc(Conjuncts(s.Sensors), func(e Expr) bool { return fixes(e, s.Sensor) })
+}
+
+// IsBucket reports whether a sensor has one row for each value of e, which rises with the time.
+func (n *SummaryScan) IsBucket(e Expr) bool {
+	return len(n.Roundings) == 1 && isEvenRounding(e, n.Roundings[0])
 }
 
 // fixes reports whether a condition that uses no other column of its scan allows c one value.

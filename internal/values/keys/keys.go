@@ -31,6 +31,12 @@ func Device(plant, line, device string) Key {
 	return FirstDevice + Key(plant+terminator+line+terminator+device+terminator)
 }
 
+// DevicePoint returns the Point of a device, whose ends share their memory.
+func DevicePoint(plant, line, device string) Span {
+	end := Key(string(FirstDevice) + plant + terminator + line + terminator + device + terminator + terminator)
+	return Span{end[:len(end)-len(terminator)], end}
+}
+
 // AppendDevice appends the bytes of a device's key to dst.
 func AppendDevice[Name string | []byte](dst []byte, plant, line, device Name) []byte {
 	dst = append(dst, FirstDevice...)

@@ -57,6 +57,15 @@ func (v Value) String() string {
 
 // appendFloat writes the fewest digits that read back as f.
 func appendFloat(dst []byte, t Type, f float64) []byte {
+	// Most readings have few decimals. No shorter text reads back as the same float, since this has at most 15 digits.
+	if size := math.Abs(f); t != Float4 && size >= 1e-3 && size < 1e9 {
+		if millionths := int64(size*1e6 + 0.5); float64(millionths)/1e6 == size {
+			if f < 0 {
+				dst = append(dst, '-')
+			}
+			return appendMillionths(strconv.AppendInt(dst, millionths/1e6, 10), millionths%1e6)
+		}
+	}
 	if math.IsInf(f, 0) {
 		return DecimalFromFloat(f, t).appendText(dst)
 	}
@@ -107,10 +116,15 @@ func appendClock(dst []byte, micros uint64) []byte {
 	dst = appendPadded(dst, int64(micros/uint64(Hour)), 2)
 	dst = appendPadded(append(dst, ':'), rest/Minute, 2)
 	dst = appendPadded(append(dst, ':'), rest%Minute/Second, 2)
-	if rest%Second == 0 {
+	return appendMillionths(dst, rest%Second)
+}
+
+// appendMillionths writes a fraction, unless it is 0.
+func appendMillionths(dst []byte, n int64) []byte {
+	if n == 0 {
 		return dst
 	}
-	dst = appendPadded(append(dst, '.'), rest%Second, 6)
+	dst = appendPair(appendPair(appendPair(append(dst, '.'), n/10000), n/100%100), n%100)
 	for dst[len(dst)-1] == '0' {
 		dst = dst[:len(dst)-1]
 	}

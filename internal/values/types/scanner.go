@@ -113,10 +113,15 @@ func numberOf(digits string) (n int64) {
 // appendPadded appends a non-negative n with zeros in front, up to the given width.
 func appendPadded(dst []byte, n int64, width int) []byte {
 	if width == 2 && n < 100 {
-		return append(dst, '0'+byte(n/10), '0'+byte(n%10))
+		return appendPair(dst, n)
+	} else if width == 4 && n < 10000 {
+		return appendPair(appendPair(dst, n/100), n%100)
 	}
 	for ; width > 1 && n < powersOfTen[width-1]; width-- {
 		dst = append(dst, '0')
 	}
 	return strconv.AppendInt(dst, n, 10)
 }
+
+// appendPair writes the two digits of a number under 100.
+func appendPair(dst []byte, n int64) []byte { return append(dst, '0'+byte(n)/10, '0'+byte(n)%10) }
