@@ -5,6 +5,8 @@
 // Column names, column types, rows, command tags and error codes must agree. With -postgres each random
 // query is also asked through a view, and otherwise a third of them. Random regular expressions need -postgres.
 //
+// Queries of one device or a few are also compared with what Shoal's plain operators give.
+//
 // A plain run compares with digests of PostgreSQL's answers in testdata/answers.
 // With -postgres, or when CI is set, it starts the server that pg_config names.
 //

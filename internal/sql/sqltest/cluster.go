@@ -74,6 +74,9 @@ func New(t testing.TB) *Cluster {
 // SetLeastLine sets the executor's. It starts low, so that tests of few devices read whole lines.
 func (c *Cluster) SetLeastLine(devices int) { c.executor.LeastLine = devices }
 
+// SetPlain sets the executor's.
+func (c *Cluster) SetPlain(plain bool) { c.executor.Plain = plain }
+
 // DisableIndexes keeps storage from indexing any readings by time.
 func (c *Cluster) DisableIndexes() { c.store.Indexes.SetLimit(0) }
 
