@@ -120,7 +120,7 @@ func (b builder) sorter(input operator, keys []plan.SortKey) *sorter {
 	s := &sorter{store: b.store(input), input: unrenamed(input), keys: b.sortKeys(keys, input), wanted: math.MaxInt32}
 	for i, key := range keys {
 		if c, ok := key.Expr.(plan.Column); ok && input.column(c) != nil {
-			s.keys.stored[i] = s.store.column(c)
+			s.keys.stored[i] = s.column(c)
 		} else {
 			s.computed, s.computedAt = append(s.computed, s.keys.stored[i]), append(s.computedAt, i)
 		}
