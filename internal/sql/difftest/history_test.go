@@ -23,8 +23,10 @@ func (l *busyLine) chartQuery() query {
 		pick(r, []string{"", "", "", "", " AND device <> 'd007'", " AND device < 'd140'"})
 	bucket := fmt.Sprintf("date_bin('%s', ts, '%s')", pick(r, []string{"20 seconds", "1 minute", "2 minutes", "5 minutes", "30 minutes", "1 hour", "7 seconds"}),
 		pick(r, []string{"2000-01-03Z", "2000-01-03Z", "2000-01-03 00:00+05:45", "2024-04-01 00:00:01.5Z"}))
-	joined, group := "", pick(r, []string{"line", "device", bucket, bucket, bucket, bucket})
-	if r.IntN(4) == 0 {
+	joined, group := "", pick(r, []string{"line", "device", "device", bucket, bucket, bucket, bucket})
+	if r.IntN(8) == 0 {
+		where, group = where+fmt.Sprintf(" AND device = 'd%03d'", r.IntN(busyDevices)), bucket
+	} else if r.IntN(3) == 0 {
 		joined, group = "JOIN equipment e USING (plant, line, device)", pick(r, []string{"model", "model, " + bucket})
 	}
 	figures := pick(r, []string{"count(*)", "count(*), sum(value)", "avg(value), min(value), max(value)", "stddev_pop(value), count(*), max(value)",
@@ -59,12 +61,13 @@ func TestAnswersFromTheSummariesOfSegmentsMatchPlainOnes(t *testing.T) {
 				awaitSeal()
 			}
 		}},
+		{"after a split of a run", func() { l.run("SELECT shoal.split('p', 'l', 'd040')") }},
 		{"after a deletion and a late reading", func() {
 			l.run("DELETE FROM readings WHERE device = 'd160' AND ts BETWEEN '%s' AND timestamptz '%[1]s' + interval '17 minutes'", dataStart.Add(time.Hour).Format(time.RFC3339))
 			l.run("ALTER TABLE readings SET (late_readings = 'store')")
 			l.run("INSERT INTO readings VALUES ('p', 'l', 'd161', 'slow', '%s', 77777)", dataStart.Add(80*time.Minute+999*time.Microsecond).Format(time.RFC3339Nano))
 		}},
-		{"after a split", func() {
+		{"after another split", func() {
 			l.run("SELECT shoal.split('p', 'l', 'd135')")
 			l.report(20*time.Minute, func(int) bool { return false })
 		}},

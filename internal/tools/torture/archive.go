@@ -139,7 +139,7 @@ func (a *arena) useBucket(ctx context.Context) error {
 		return nil
 	}
 	statements := []string{fmt.Sprintf("ALTER SYSTEM SET shoal.archive = '%s'", strings.ReplaceAll(a.Bucket, "'", "''"))}
-	for _, table := range []string{"readings", "torture_readings", "torture_archive", "torture_tracks", "torture_fleeting"} {
+	for _, table := range []string{"readings", "torture_readings", "torture_archive", "torture_dense", "torture_tracks", "torture_fleeting"} {
 		statements = append(statements, "ALTER TABLE "+table+" SET (archive_after = '1 second')")
 	}
 	for _, sql := range statements {

@@ -29,7 +29,7 @@ func (a *arena) learnRetention(ctx context.Context) error {
 	if needed := archiveAge + a.Duration + time.Hour; a.retention != 0 && a.retention < needed {
 		return fmt.Errorf("shoal.retention is %v, and this run needs at least %v", a.retention, needed)
 	}
-	for _, table := range []string{"torture_readings", "torture_probes", "torture_archive", "torture_tracks", "torture_late"} {
+	for _, table := range []string{"torture_readings", "torture_probes", "torture_archive", "torture_dense", "torture_tracks", "torture_late"} {
 		if a.retention == 0 {
 			break
 		}

@@ -81,7 +81,7 @@ type lap struct {
 
 const (
 	likeReadings = "(plant text, line text, device text, sensor text, ts timestamptz, value double precision, PRIMARY KEY (plant, line, device, sensor, ts))"
-	dropTables   = "DROP TABLE IF EXISTS torture_readings, torture_probes, torture_archive, torture_marks, torture_small, torture_tracks, torture_late, torture_kinds, torture_serials, torture_fleeting CASCADE"
+	dropTables   = "DROP TABLE IF EXISTS torture_readings, torture_probes, torture_archive, torture_dense, torture_dense_kinds, torture_marks, torture_small, torture_tracks, torture_late, torture_kinds, torture_serials, torture_fleeting CASCADE"
 )
 
 // createTables makes the tables that outlast the laps, and fills the archive.
@@ -91,6 +91,8 @@ func (a *arena) createTables(ctx context.Context) error {
 		"CREATE TABLE torture_readings " + likeReadings,
 		"CREATE TABLE torture_probes " + likeReadings,
 		"CREATE TABLE torture_archive " + likeReadings,
+		"CREATE TABLE torture_dense " + likeReadings,
+		"CREATE TABLE torture_dense_kinds (plant text, line text, device text, kind int, PRIMARY KEY (plant, line, device))",
 		"CREATE TABLE torture_tracks " + likeReadings + " WITH (backfill = on)",
 		"CREATE TABLE torture_late " + likeReadings + storingLate,
 		fmt.Sprintf("CREATE TABLE torture_fleeting %s WITH (retention = '%g seconds')", likeReadings, fleetingRetention.Seconds()),
@@ -110,7 +112,7 @@ func (a *arena) createTables(ctx context.Context) error {
 	}
 	a.fleeting.start = time.Now().Truncate(time.Second)
 	a.archive.start = a.fleeting.start.Add(-archiveAge)
-	return errors.Join(a.extendArchive(ctx), a.createTracks(ctx))
+	return errors.Join(a.extendArchive(ctx), a.fillDenseLine(ctx), a.createTracks(ctx))
 }
 
 // table names one of the tables that last for this lap only.
@@ -158,6 +160,7 @@ func (l *lap) startClients(ctx context.Context) *sync.WaitGroup {
 	start(1, 50*time.Millisecond, l.readBacklogs)
 	start(1, 200*time.Millisecond, l.sumArchive)
 	start(1, time.Second, l.listArchive)
+	start(1, 300*time.Millisecond, l.chartDenseLine)
 	start(1, time.Second, l.addColumns)
 	start(1, 100*time.Millisecond, l.readShapes)
 	start(1, time.Second, func(ctx context.Context) {

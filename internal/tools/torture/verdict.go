@@ -51,7 +51,7 @@ func (l *lap) check(ctx context.Context) error {
 func (l *lap) audit(ctx context.Context) error {
 	l.lists.Final = map[string][]int64{}
 	for _, step := range []func(context.Context) error{
-		l.checkPastReadings, l.fetchReadings, l.fetchMarks, l.fetchBulks, l.fetchBacklogs, l.fetchShapes, l.fetchWanderer, l.checkRejected, l.auditArchive, l.auditTracks,
+		l.checkPastReadings, l.fetchReadings, l.fetchMarks, l.fetchBulks, l.fetchBacklogs, l.fetchShapes, l.fetchWanderer, l.checkRejected, l.auditArchive, l.auditDenseLine, l.auditTracks,
 	} {
 		if err := step(ctx); err != nil {
 			return err

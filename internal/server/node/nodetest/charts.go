@@ -21,10 +21,12 @@ func (c *Cluster) SealBusyLine(slot int) {
 	c.Await(slot, "t", "SELECT max(last_ts) = '2024-01-01 03:03:19.62Z' FROM shoal.segments WHERE table_name = 'readings' AND '2024-01-01 03:03:19.62Z' BETWEEN first_ts AND last_ts AND last_ts < '2024-01-02'")
 }
 
-// BusyLineChart gives one value, which stands for charts of that line as a whole and of its devices.
+// BusyLineChart gives one value, which stands for charts of that line as a whole, of a part, of one device and of each.
 const BusyLineChart = `WITH w AS NOT MATERIALIZED (SELECT * FROM readings WHERE plant = 'p' AND line = 'busy' AND sensor = 's' AND ts >= '2024-01-01 00:07:13Z' AND ts < '2024-01-01 02:58:01Z')
 	SELECT md5(string_agg(concat_ws(' ', k, n, total, peak), ',' ORDER BY k)) FROM (
 		SELECT time_bucket('5 minutes', ts)::text, count(*), sum(value), max(value) FROM w GROUP BY time_bucket('5 minutes', ts)
+		UNION ALL SELECT 'part ' || time_bucket('15 minutes', ts)::text, count(*), sum(value), max(value) FROM w WHERE device <> 'd120' GROUP BY time_bucket('15 minutes', ts)
+		UNION ALL SELECT 'one ' || time_bucket('5 minutes', ts)::text, count(*), sum(value), max(value) FROM w WHERE device = 'd130' GROUP BY time_bucket('5 minutes', ts)
 		UNION ALL SELECT device, count(*), sum(value), max(value) FROM w GROUP BY 1) x (k, n, total, peak)`
 
 // AwaitFormats returns once the segments that ranges name have just those formats, on a slot's disk.
