@@ -38,8 +38,8 @@ Four kinds took 3 to 7 ms because they read every reading, and now use summaries
 
 ## Charts of bursts that are days apart
 
-A line's chart pays for each empty bucket if its devices' readings in memory are bursts that lie days apart. This is **not fixed**, and `aa28e93` has it too.
-[attempts/sparse-charts.patch](attempts/sparse-charts.patch), on `8df783bc`, removes most of the cost. It came too late for the release.
+A line's chart pays for each empty bucket if its devices' readings in memory are bursts that lie days apart. `aa28e93` has it too.
+A patch on `8df783bc` removed most of the cost. It came too late for that release, and is part of 0.6.0.
 
 The index takes its step from the rate within a burst, so a bucket page holds a single bucket. Once a column has any page, which here is from the fourth query on, `hasParts` guesses that shorter pages
 can stand in for every missing bucket page. Each bucket then lists its parts, finds none, and passes over all the slots. `addParts` took 94% of the profile.

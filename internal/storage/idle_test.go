@@ -17,6 +17,7 @@ import (
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/segment"
 	"shoal/internal/tests/tier"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -93,6 +94,16 @@ func (r *sealedRange) evict(leastBytes int64) {
 	}
 }
 
+// sensorScope reads one sensor name at all times.
+type sensorScope struct {
+	scan.TableScope
+	name string
+}
+
+func (sensorScope) Earliest(catalog.TableID) int64 { return math.MinInt64 }
+
+func (s sensorScope) SoleSensor(catalog.TableID) (string, bool) { return s.name, true }
+
 func TestManyIdleSensorsLeaveMemoryAndComeBack(t *testing.T) {
 	const names, each = 3000, 10
 	r := newSealedRange(t)
@@ -123,6 +134,26 @@ func TestManyIdleSensorsLeaveMemoryAndComeBack(t *testing.T) {
 		return nil
 	}))
 	recent.Close()
+
+	for _, i := range []int{0, 14, 1235, names - 1} {
+		sole, count := openAt(r.Range, r.stamp), int64(0)
+		name := named(i, epoch)[0].Sensor
+		sole.Narrow(sensorScope{scan.TableScope{Table: readingsTable}, name})
+		check(t, sole.Batches(func(b scan.Batch) error {
+			if loaded := b.Sensors(readingsTable); !slices.Equal(loaded, []string{name}) {
+				t.Fatalf("a read of %s loads %d sensors", name, len(loaded))
+			}
+			sums := make([]scan.Summary, len(b.Devices()))
+			err := b.Summarize(readingsTable, 0, allDevices(b), corrections.EveryTime, scan.NeedCount, sums)
+			for _, sum := range sums {
+				count += sum.Count
+			}
+			return err
+		}))
+		if sole.Close(); count != 2*each {
+			t.Errorf("a read of %s counts %d readings", name, count)
+		}
+	}
 
 	r.stamp++
 	if result := appendReadings(r.Range, r.stamp, named(0, epoch+5*second)); len(result.Skipped) != each-1 || r.Size().Sensors != 2 {

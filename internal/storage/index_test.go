@@ -259,3 +259,19 @@ func TestReadersThatWarmHistoryTogetherStayExact(t *testing.T) {
 		t.Error("the readers did not fill both caches")
 	}
 }
+
+func TestChartsOfBurstsFarApartStayExact(t *testing.T) {
+	l := &busyLine{Range: newWhole(t, vfs.NewMem()), model: newModel(), stamp: 1}
+	var readings []backend.Reading
+	for i := range int64(10_000) {
+		device := keys.Device("p", "l", fmt.Sprint(i/1000))
+		readings = append(readings, backend.Reading{Table: readingsTable, Device: device, Sensor: "s", Time: epoch + i/1000*700*second + i%1000*second/50, Value: float64(i * i % 1009)})
+	}
+	appendReadings(l.Range, l.stamp, readings)
+	l.model.append(l.stamp, readings)
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 60 {
+		from := epoch + random.Int64N(4000*second)
+		check(t, l.compare(t, l.stamp, scan.Window{From: from, To: from + random.Int64N(7000*second)}, ^scan.Need(0)))
+	}
+}

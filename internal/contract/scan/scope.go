@@ -32,8 +32,10 @@ type TableScope struct {
 // Reads implements Scope.
 func (s TableScope) Reads(table catalog.TableID) (int64, bool) { return s.Cutoff, table == s.Table }
 
-// WindowedScope is a Scope that knows more of the times that it reads. Earliest is called seldom, and may be called during a visit.
+// WindowedScope is a Scope that knows more of what it reads. Its methods are called seldom, and may be called during a visit.
 type WindowedScope interface {
 	// Earliest returns a time before which none of a table's readings is read.
 	Earliest(table catalog.TableID) int64
+	// SoleSensor returns the only sensor name of a table that is read, if it knows of one.
+	SoleSensor(table catalog.TableID) (name string, isSole bool)
 }

@@ -87,6 +87,24 @@ func (t *fragmentTree) Earliest(table catalog.TableID) int64 {
 	return from
 }
 
+// SoleSensor implements scan.WindowedScope.
+func (t *fragmentTree) SoleSensor(table catalog.TableID) (sole string, isSole bool) {
+	for _, s := range t.state.scans {
+		if s.table != table {
+			continue
+		}
+		if len(t.rollups) > 0 || s.soleName.evaluator == nil {
+			return "", false
+		}
+		name, err := s.soleName.value()
+		if err != nil || name.IsNull() || isSole && name.Text() != sole {
+			return "", false
+		}
+		sole, isSole = name.Text(), true
+	}
+	return sole, isSole
+}
+
 // cutoffsIn appends the cutoffs of those tables that have one.
 func cutoffsIn(dst cutoffs, tables []catalog.TableID, snapshot *backend.Snapshot) cutoffs {
 	for _, table := range tables {

@@ -49,6 +49,8 @@ type coverer struct {
 	// building one, it only uses others.
 	builds    int
 	borrowing bool
+	// pagesRead counts the pages whose readings have been added.
+	pagesRead int
 	// seed stands for the column in hashes.
 	seed uint64
 	// pieces is a stack. Whoever lists some has addPieces take them off again.
@@ -217,14 +219,24 @@ func (r *Reader) addPieces(f *frame, first int) error {
 		c.pieces = c.pieces[:first]
 	}()
 	r.findPages(f, first)
+	// pageless counts the missing bucket pages since one had a shorter page to stand in for it.
+	pageless := 0
 	for i := first; i < end; i++ {
-		p := c.pieces[i]
+		p, before := c.pieces[i], c.pagesRead
 		var err error
 		switch {
 		case p.page != nil:
 			r.addPage(f, p.page, p.window)
+			c.pagesRead++
 		case !p.plain:
 			err = r.addParts(f, &p)
+			if c.pagesRead > before {
+				pageless = 0
+			} else if p.key.width > 0 {
+				// Each search for parts that finds none costs a pass over all the slots. Skipping as
+				// many pages as have had none makes those passes logarithmic in the window's length.
+				pageless += 1 + skipParts(c.pieces[i+1:min(i+1+pageless, end)])
+			}
 		default:
 			for i+1 < end && c.pieces[i+1].plain {
 				i++
@@ -236,6 +248,17 @@ func (r *Reader) addPieces(f *frame, first int) error {
 		}
 	}
 	return nil
+}
+
+// skipParts marks the missing bucket pages among some pieces plain, and returns their number.
+func skipParts(pieces []piece) (skipped int) {
+	for i := range pieces {
+		if p := &pieces[i]; p.page == nil && p.key.width > 0 {
+			p.plain = true
+			skipped++
+		}
+	}
+	return skipped
 }
 
 // addParts adds a piece's readings from shorter pages than its own.

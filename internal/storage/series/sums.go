@@ -8,8 +8,8 @@ import "shoal/internal/contract/scan"
 const (
 	// Fewer slots than leastSums are read sooner one by one than with all their neighbours.
 	leastSums = 16
-	// A column's history is hot from its hotHistoryReads-th read in demandTicks.
-	hotHistoryReads = 128
+	// A column's history is hot from its hotHistoryReads-th read in demandTicks. One that shares no work with those before it counts for dearRead more.
+	hotHistoryReads, dearRead = 128, 16
 )
 
 // sealedSums is a reader's scratch memory.
@@ -38,11 +38,12 @@ func (r *Reader) isColdHistory(f *frame, window scan.Window) bool {
 func (r *Reader) addSums(f *frame, base int, window scan.Window) (done bool, _ error) {
 	sample := f.members[len(f.members)/2].From
 	older, hasOlder := r.older(sample, r.visible(sample, window))
-	if !hasOlder || r.column.cached.Load().get(sample).holds(older) {
+	if !hasOlder {
 		return false, nil
 	}
 	run, fits := r.runFrom(sample, window.From)
-	if fits && r.hasPaidFor(sample, run, 0) {
+	if r.column.cached.Load().get(sample).holds(older) || fits && r.hasPaidFor(sample, run, 0) {
+		r.column.sealedReads.add(&r.caches.Indexes, dearRead, 2*hotHistoryReads)
 		return false, nil
 	}
 	s, n := &r.sums, len(f.members)
@@ -53,6 +54,9 @@ func (r *Reader) addSums(f *frame, base int, window scan.Window) (done bool, _ e
 	sealed, isDear, err := r.history.Sums(wanted, window, s.through[:n], f.need, s.sums[:n])
 	if !sealed || err != nil {
 		return false, err
+	}
+	if isDear {
+		r.column.sealedReads.add(&r.caches.Indexes, dearRead, 2*hotHistoryReads)
 	}
 	if isDear && fits {
 		r.hasPaidFor(sample, run, n)
