@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/balance/policy"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -47,6 +48,9 @@ func untilCurrent(attempt func() error) error {
 
 // Split implements backend.Admin.
 func (b *Balancer) Split(ctx context.Context, at keys.Key) (topology.RangeID, error) {
+	if pause := b.takeSplitTurn(); pause > 0 && !wait.Sleep(ctx, pause) {
+		return 0, context.Cause(ctx)
+	}
 	var id topology.RangeID
 	err := untilCurrent(func() error {
 		holder, err := b.askLeader(ctx, at)

@@ -35,6 +35,10 @@ const (
 	idleTick = time.Second
 	// retryAfter is the pause after a step has failed.
 	retryAfter = time.Second
+	// A node asks again for about declinedPerSecond steps that were declined, however many ranges it leads.
+	declinedPerSecond = 16
+	// Up to mergingRanges that it leads each look at a merge in every mergeInterval, and more do so less often.
+	mergingRanges = 64
 	// assumeFor is how long a new load takes to be measured in full.
 	assumeFor = 6 * tick
 	// maxQueuedReports bounds the reports that wait for the next tick.
@@ -105,6 +109,9 @@ type Balancer struct {
 	history       heatHistory
 	witnessed     witnessedWork
 	nextSurgeSent time.Duration
+	// declined counts the led ranges that wait because a step was declined.
+	declined int
+	splits   splitPace
 	// The node's work does not fall before remeasured, since a range has split or merged.
 	remeasured time.Duration
 	// shunned says until when this node's ranges avoid others. It takes no replica itself before stalledUntil.
@@ -120,6 +127,9 @@ type ledRange struct {
 	// Spreading a hot range waits for no other job, and nor does a demotion.
 	spreading, tending, demoting jobSlot
 	arrival                      arrivalWatch
+	// It asks for no step for declinedFor before declinedUntil.
+	declinedFor   policy.Purpose
+	declinedUntil time.Duration
 	// The range looks at no merge before nextMerge.
 	nextMerge time.Duration
 	// endMerge ends the last job that looked at one, if that still runs. It may be nil.
@@ -258,7 +268,7 @@ func (b *Balancer) runTick(ctx context.Context) time.Duration {
 func (b *Balancer) planLocked(ctx context.Context, ranges []replica.RangeStatus) (busy bool) {
 	now := b.now()
 	b.readReportsLocked(now)
-	leading := map[topology.RangeID]bool{}
+	leading, declined := map[topology.RangeID]bool{}, 0
 	for _, status := range ranges {
 		if status.Leader != b.self {
 			continue
@@ -275,7 +285,11 @@ func (b *Balancer) planLocked(ctx context.Context, ranges []replica.RangeStatus)
 			b.startJobLocked(ctx, now, r, status.Busy)
 		}
 		busy = busy || r.working()
+		if now < r.declinedUntil {
+			declined++
+		}
 	}
+	b.declined = declined
 	maps.DeleteFunc(b.led, func(id topology.RangeID, r *ledRange) bool {
 		return !leading[id] && !r.working() && now >= max(r.tending.next, r.assumedUntil)
 	})
@@ -332,11 +346,26 @@ func (b *Balancer) startJobLocked(ctx context.Context, now time.Duration, r *led
 		return
 	}
 	if step, ok := r.planner.Next(now, &r.state, b.viewLocked()); ok {
-		b.runLocked(ctx, r, &r.tending, retryAfter, func() error { return b.takeStep(ctx, r, step) })
+		if b.mayTakeLocked(now, r, step) {
+			b.runLocked(ctx, r, &r.tending, retryAfter, func() error { return b.takeStep(ctx, r, step) })
+		}
 	} else if offer, ok := r.planner.Offer(now, &r.state, b.viewLocked()); ok && !r.planner.Held(now) && now >= r.nextMerge {
-		r.nextMerge = now + mergeInterval/2 + time.Duration(b.random.Int64N(int64(mergeInterval)))
+		interval := mergeInterval * time.Duration(1+len(b.led)/mergingRanges)
+		r.nextMerge = now + interval/2 + time.Duration(b.random.Int64N(int64(interval)))
 		b.runMergeLocked(ctx, r, func(ctx context.Context) error { return b.mergeIfCool(ctx, offer) })
 	}
+}
+
+// mayTakeLocked reports whether it is time for a step that is in no hurry, and counts it if so.
+func (b *Balancer) mayTakeLocked(now time.Duration, r *ledRange, step policy.Step) bool {
+	if step.Kind != policy.Split {
+		return step.Claim == nil || step.Claim.Purpose != r.declinedFor || now >= r.declinedUntil
+	}
+	if b.splits.wait(now) > 0 {
+		return false
+	}
+	b.splits.spend(now, b.own, b.machine.last)
+	return true
 }
 
 // runMergeLocked starts a job that gives way to a repair.

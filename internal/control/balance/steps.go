@@ -40,7 +40,7 @@ func (b *Balancer) takeStep(ctx context.Context, r *ledRange, step policy.Step) 
 		next, ok := r.planner.Next(b.now(), &r.state, b.viewLocked())
 		ok = ok && try < policy.Tries
 		if !ok && step.Claim.Purpose != policy.ForLoad {
-			r.tending.next = b.now() + retryAfter
+			b.declineLocked(r, step.Claim.Purpose)
 		}
 		b.mu.Unlock()
 		if !ok {
@@ -54,6 +54,13 @@ func (b *Balancer) takeStep(ctx context.Context, r *ledRange, step policy.Step) 
 	stop()
 	b.release(ctx, step.Claim, step.Parties(), err == nil)
 	return err
+}
+
+// declineLocked puts off a range's next step for a purpose. The more ranges wait like that, the longer each does.
+func (b *Balancer) declineLocked(r *ledRange, purpose policy.Purpose) {
+	r.tending.next = b.now() + retryAfter
+	b.declined++
+	r.declinedFor, r.declinedUntil = purpose, b.now()+retryAfter*time.Duration(1+b.random.IntN(1+2*b.declined/declinedPerSecond))
 }
 
 // claim reports whether all parties to a step admit it.

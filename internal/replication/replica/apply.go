@@ -152,6 +152,9 @@ func (r *replica) finishWrites(e *writesEntry) {
 	}
 	r.state.closed, r.state.last = e.after.closed, e.after.last
 	if len(e.writes) > 0 {
+		if d := &r.host.disk; len(d.applied) == 0 || d.applied[len(d.applied)-1] != r {
+			d.applied = append(d.applied, r)
+		}
 		r.lastWrite, r.lastWriteAt = e.through, r.host.now
 	}
 	switch {

@@ -86,6 +86,7 @@ func (h *Host) StartChange(id topology.RangeID, change Change, done func(error))
 			done(r.refuse(Overloaded))
 		default:
 			r.changes = append(r.changes, &pendingChange{change: change, deadline: h.now + startTimeout, done: done})
+			r.resting = false
 			r.tickChanges()
 		}
 	})

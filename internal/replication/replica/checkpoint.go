@@ -14,14 +14,14 @@ type checkpointer struct {
 
 // tick starts at most one checkpoint, that of the range which is
 // furthest behind, so that they never come in a burst.
-func (c *checkpointer) tick() {
+func (c *checkpointer) tick(restTicks uint64) {
 	h := c.host
 	if c.saving >= maxSaving {
 		return
 	}
 	var oldest *replica
 	for _, r := range h.ordered {
-		if c.due(r) && (oldest == nil || r.log.needed.position < oldest.log.needed.position) {
+		if !r.sitsOut(restTicks) && c.due(r) && (oldest == nil || r.log.needed.position < oldest.log.needed.position) {
 			oldest = r
 		}
 	}

@@ -101,6 +101,7 @@ func (c *closer) addDemand(demand Demand) {
 		c.unmetSince, c.unmetWaits = c.replica.host.now, 0
 	}
 	c.demand, c.unmetWaits = c.demand.Add(demand), c.unmetWaits+demand.Waits
+	r.resting = r.resting && !c.unmet()
 	if c.unmet() && c.unmetWaits >= hastyWaits {
 		r.election.hasten()
 	}
@@ -149,7 +150,7 @@ func (c *closer) handleClose(m *message) {
 // noteStall watches a range's members keenly, because readers have been waiting since the given time.
 func (c *closer) noteStall(since time.Duration) {
 	r := c.replica
-	c.stalledUntil = c.replica.host.now + watchLinger
+	c.stalledUntil, r.resting = c.replica.host.now+watchLinger, false
 	r.activate()
 	if r.leading == nil && r.leader != 0 {
 		c.replica.host.liveness.watchKeenly(r.leader, since)

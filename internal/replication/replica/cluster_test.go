@@ -179,7 +179,7 @@ func (p *process) sendRiders(to topology.NodeID) {
 
 func (p *process) send(to topology.NodeID, frame []byte, link *thinLink) {
 	c, from := p.c, p.node.id
-	head, messages, err := decodeFrame(from, frame)
+	head, messages, err := decodeFrame(from, frame, nil)
 	if err != nil {
 		c.t.Fatal(err)
 	}

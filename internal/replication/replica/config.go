@@ -178,6 +178,8 @@ type Tuning struct {
 	RetainBytes int64
 	// HistoryBytesPerSecond paces the history that a node pulls.
 	HistoryBytesPerSecond int64
+	// TickedReplicas, unless it is 0, is about how many take each tick though they have nothing to time.
+	TickedReplicas int
 }
 
 // DefaultTuning returns the sizes for a real node.
@@ -189,5 +191,6 @@ func DefaultTuning() Tuning {
 		SegmentAge:            10 * time.Minute,
 		RetainBytes:           192 << 20,
 		HistoryBytesPerSecond: 48 << 20,
+		TickedReplicas:        48,
 	}
 }

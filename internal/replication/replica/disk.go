@@ -54,6 +54,9 @@ type disk struct {
 	// total counts the bytes of all batches before next.
 	total int64
 
+	// applied lists the replicas that have applied writes since the last batch, whose commit goes along with the next.
+	applied []*replica
+
 	summary logPlace
 	// keep is the oldest position that a restart needs.
 	// freed says that a checkpoint has raised it since the last summary.
@@ -194,11 +197,12 @@ func (d *disk) startWrite() {
 		(h.now-d.summary.time >= summaryInterval || d.total-d.summary.bytes >= h.tuning.SegmentBytes) {
 		d.recordSummary()
 	}
-	for _, r := range h.ordered {
+	for _, r := range d.applied {
 		if r.usable() {
 			r.recordLastCommit()
 		}
 	}
+	d.applied = slices.Delete(d.applied, 0, len(d.applied))
 	d.recordSyncPoints()
 	d.gathering, d.syncing = d.syncing, d.gathering
 	d.writing, d.started, d.reviews = true, h.now, 0

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -91,6 +92,7 @@ type Host struct {
 
 	// led is of this tick so far, and ledBefore of the last.
 	led, ledBefore ledRanges
+	ticks          uint64
 
 	// jobs counts the background work that has not reported back.
 	jobs int
@@ -207,7 +209,8 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 	if h.inboxBytes.Load()+size > maxInboxBytes {
 		return
 	}
-	head, messages, err := decodeFrame(from, frame)
+	inbox := inboxes.Get().(*[]message)
+	head, messages, err := decodeFrame(from, frame, *inbox)
 	if err != nil {
 		h.logger.Error("dropped a frame", "from", from, "error", err)
 		return
@@ -220,11 +223,27 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 				h.bulk.note(h.now - head.echo)
 			}
 			for i := 0; i < len(messages) && !h.stopped; i++ {
-				h.handle(&messages[i])
+				h.handle(messages[i].forHandler())
 			}
 		}
 		h.flushSoon()
+		clear(messages)
+		*inbox = messages[:0]
+		inboxes.Put(inbox)
 	}))
+}
+
+// inboxes holds room for a frame's messages.
+var inboxes = sync.Pool{New: func() any { return new([]message) }}
+
+// forHandler returns a copy of a message in an inbox, unless it is of the common kinds, whose handlers keep none.
+func (m *message) forHandler() *message {
+	switch m.kind {
+	case kindRaft, kindMark, kindMarkCounts, kindMarkHeld, kindClose:
+		return m
+	default:
+		return new(*m)
+	}
 }
 
 // Disconnected reports that the connection to a node broke, or could not be made.
@@ -430,12 +449,11 @@ func (h *Host) tick(stalled time.Duration) {
 	}
 	h.liveness.tickLag(h.disk.syncingFor(h.now))
 	h.liveness.tick(stalled, !h.identity.verified)
+	h.ticks++
+	restTicks := h.restTicks()
 	// A dirty replica is not saved, and a tick makes the leader of every busy range dirty.
-	h.checkpoints.tick()
-	h.led, h.ledBefore = ledRanges{}, h.led
-	for _, r := range h.ordered {
-		r.tick()
-	}
+	h.checkpoints.tick(restTicks)
+	h.tickReplicas(restTicks)
 	h.reviewRejoins()
 	h.reviewAwaited()
 	h.sender.tick()

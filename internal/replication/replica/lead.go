@@ -55,14 +55,6 @@ type leadControl struct {
 	windowFrom time.Duration
 }
 
-// ledRanges sums up, over one tick, the ranges that a node leads.
-type ledRanges struct {
-	// reads counts what calls for a lead, and ahead the ranges that have one, whose margins are summed.
-	reads   float64
-	ahead   int
-	margins time.Duration
-}
-
 // closesAhead is what the range's leader has decided, as far as this replica knows.
 func (c *closer) closesAhead() bool { return c.replica.host.now < c.aheadUntil }
 
@@ -143,7 +135,7 @@ func (u *usualTime) high() time.Duration { return u.mean + 2*u.deviation }
 
 // reviewLead takes in a leader's demand at every tick.
 func (c *closer) reviewLead() {
-	h := c.replica.host
+	h, led := c.replica.host, &c.replica.led
 	control, demand := &c.control, c.demand
 	c.demand = Demand{Stamp: demand.Stamp}
 	control.roundTrip = c.replica.majorityRoundTrip()
@@ -154,16 +146,16 @@ func (c *closer) reviewLead() {
 	surplus := control.reads - readsPerUrgentWrite*control.urgentWrites
 	saved := surplus + min(control.otherWrites, surplus)
 	if surplus >= aheadSharedReads {
-		h.led.reads += saved
+		led.reads = saved
 	}
-	if (surplus >= aheadSharedReads || surplus >= aheadRareReads && control.urgentWrites < aheadRareReads) && max(h.led.reads, h.ledBefore.reads) >= aheadAloneReads {
+	if (surplus >= aheadSharedReads || surplus >= aheadRareReads && control.urgentWrites < aheadRareReads) && max(h.led.reads+led.reads, h.ledBefore.reads) >= aheadAloneReads {
 		c.aheadUntil = max(c.aheadUntil, h.now+aheadLinger)
 	}
 	if !c.closesAhead() {
 		control.window, control.windowFrom, control.margin = Demand{}, h.now, 0
 		return
 	}
-	h.led.ahead, h.led.margins = h.led.ahead+1, h.led.margins+control.currentMargin()
+	led.ahead, led.margins = 1, control.currentMargin()
 	control.window = control.window.Add(demand)
 	if h.now-control.windowFrom >= marginInterval && control.window.Reads+control.window.Waits >= marginReads {
 		control.margin = min(control.nextMargin(), h.settings.Lead-h.beat.step())

@@ -26,7 +26,7 @@ const (
 // leadership is what a replica knows only while it leads, in one term.
 type leadership struct {
 	term      uint64
-	followers map[topology.ReplicaID]*follower
+	followers []*follower
 	marking
 	releasing
 	// opening is set until that entry is proposed.
@@ -57,6 +57,7 @@ type leadership struct {
 
 // follower is what a leader knows of a member. Of itself it keeps only acknowledged.
 type follower struct {
+	id             topology.ReplicaID
 	match, applied uint64
 	acknowledged   tally[uint64]
 	// marked is of the stamps of the marks that it holds.
@@ -78,11 +79,13 @@ type follower struct {
 }
 
 func (l *leadership) follower(id topology.ReplicaID) *follower {
-	f := l.followers[id]
-	if f == nil {
-		f = &follower{}
-		l.followers[id] = f
+	for _, f := range l.followers {
+		if f.id == id {
+			return f
+		}
 	}
+	f := &follower{id: id}
+	l.followers = append(l.followers, f)
 	return f
 }
 
@@ -90,7 +93,7 @@ func (r *replica) becomeLeader() {
 	h := r.host
 	h.elections++
 	r.leading = &leadership{
-		term: r.log.term, followers: map[topology.ReplicaID]*follower{}, releasing: releasing{proposed: r.log.lastIndex()},
+		term: r.log.term, releasing: releasing{proposed: r.log.lastIndex()},
 		roundAt: h.now + tickInterval, appliedAtRound: r.log.lastIndex(), lastAtRound: r.log.lastIndex(), majorityAt: h.now,
 	}
 	r.election.campaigns, r.leading.closeDue = 0, true

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -117,7 +116,16 @@ type peer struct {
 }
 
 func (l *liveness) findPeer(node topology.NodeID) (int, bool) {
-	return slices.BinarySearchFunc(l.peers, node, func(p *peer, node topology.NodeID) int { return cmp.Compare(p.node, node) })
+	// A search through a function would take several times as long, and each tick of a replica has several.
+	low, high := 0, len(l.peers)
+	for low < high {
+		if middle := (low + high) / 2; l.peers[middle].node < node {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low, low < len(l.peers) && l.peers[low].node == node
 }
 
 // peer returns the state of another node, which starts out trusted.

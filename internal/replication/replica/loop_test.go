@@ -39,7 +39,7 @@ type liveNetwork struct {
 func (n liveNetwork) Send(to topology.NodeID, frame []byte) {
 	n.c.frames.Add(1)
 	if keep := n.c.filter.Load(); keep != nil {
-		if _, messages, _ := decodeFrame(n.from, frame); !(*keep)(n.from, to, messages) {
+		if _, messages, _ := decodeFrame(n.from, frame, nil); !(*keep)(n.from, to, messages) {
 			return
 		}
 	}

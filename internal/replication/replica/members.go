@@ -153,7 +153,7 @@ func (r *replica) applyMembers(next members) {
 			continue
 		}
 		if r.leading != nil {
-			delete(r.leading.followers, m.ID)
+			r.leading.followers = slices.DeleteFunc(r.leading.followers, func(f *follower) bool { return f.id == m.ID })
 			r.sendNews(m.Node)
 		} else if r.leader == m.Node {
 			r.election.dropLeader()

@@ -208,8 +208,8 @@ func (m *message) append(dst []byte) []byte {
 	return appendEntries(wire.AppendBytes(dst, r.GetContext()), r.GetEntries())
 }
 
-// decodeFrame returns a frame's header and copies of its messages.
-func decodeFrame(from topology.NodeID, frame []byte) (header, []message, error) {
+// decodeFrame returns a frame's header and appends copies of its messages.
+func decodeFrame(from topology.NodeID, frame []byte, messages []message) (header, []message, error) {
 	in := wire.NewReader(frame)
 	version := in.Byte()
 	if version < oldFrameVersion || version > frameVersion {
@@ -228,7 +228,6 @@ func decodeFrame(from topology.NodeID, frame []byte) (header, []message, error) 
 			head.unreached = append(head.unreached, topology.NodeID(node))
 		}
 	}
-	messages := make([]message, 0, 32)
 	for in.Len() > 0 {
 		kind := messageKind(in.Byte())
 		fromSuspect := kind == kindSuspect
@@ -243,12 +242,19 @@ func decodeFrame(from topology.NodeID, frame []byte) (header, []message, error) 
 		if m.kind == kindRaft {
 			m.raft = readRaftMessage(&in, m.from, m.to)
 		} else {
-			m.term, m.number, m.payload = in.Uint(), in.Uint(), bytes.Clone(in.Bytes())
+			m.term, m.number, m.payload = in.Uint(), in.Uint(), clonePayload(m.kind, in.Bytes())
 		}
 		messages = append(messages, m)
 	}
-	// The first slice can then stay on the stack.
-	return head, append([]message(nil), messages...), in.Err()
+	return head, messages, in.Err()
+}
+
+// clonePayload spares marks, which are most messages, an allocation.
+func clonePayload(kind messageKind, payload []byte) []byte {
+	if (kind == kindMark || kind == kindMarkCounts) && bytes.Equal(payload, closesAheadNote) {
+		return closesAheadNote
+	}
+	return bytes.Clone(payload)
 }
 
 func readRaftMessage(in *wire.Reader, from, to topology.ReplicaID) *raftpb.Message {

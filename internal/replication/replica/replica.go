@@ -33,8 +33,12 @@ const (
 
 // replica is one range on this node.
 type replica struct {
-	host      *Host
-	id        topology.RangeID
+	host *Host
+	id   topology.RangeID
+	// resting says that it takes only some ticks. led is its part in Host.led, as of the last that it took.
+	resting bool
+	led     ledRanges
+
 	self      topology.ReplicaID
 	epoch     Epoch
 	condition condition
@@ -238,7 +242,7 @@ func (r *replica) restartRaft() {
 func (r *replica) markDirty() {
 	h := r.host
 	if !r.dirty {
-		r.dirty = true
+		r.dirty, r.resting = true, false
 		h.dirty = append(h.dirty, r)
 		h.flushSoon()
 	}
@@ -534,6 +538,7 @@ func (r *replica) skipCommitted(m *raftpb.Message) {
 
 // activate makes a range's leader and followers watch each other for a while.
 func (r *replica) activate() {
+	r.resting = r.resting && r.host.now < r.activeUntil
 	r.activeUntil = r.host.now + quickTicksFor
 	r.host.tickQuickly()
 }

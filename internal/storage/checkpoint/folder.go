@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,27 +16,51 @@ import (
 // FolderName is that of the folder within a store's.
 const FolderName = "recent"
 
-// Folder is a store's checkpoints. Any goroutine may read files. One at a time may call the methods that change them, and Files.
+// Folder is a store's checkpoints. Any goroutine may read files. One at a time may call the methods that change them, Files and Bytes.
 type Folder struct {
 	fs  vfs.FS
 	Dir string
 	// number returns one that is higher than any file's.
 	number func() uint64
 
+	// mu is held to change checkpoints, and by the scrub to copy them.
+	mu          sync.Mutex
 	checkpoints map[topology.RangeID]checkpoint
-	buffer      []byte
-	// published is a copy of checkpoints for the scrub.
-	published atomic.Pointer[map[topology.RangeID]checkpoint]
+	// users counts the checkpoints that need each file, and bytes is the size of those files.
+	users  map[uint64]int
+	bytes  int64
+	buffer []byte
 }
 
 // OpenFolder makes a store's folder if there is none.
 func OpenFolder(files vfs.FS, store string, number func() uint64) (*Folder, error) {
-	w := &Folder{fs: files, Dir: files.PathJoin(store, FolderName), number: number, checkpoints: map[topology.RangeID]checkpoint{}}
-	w.publish()
+	w := &Folder{fs: files, Dir: files.PathJoin(store, FolderName), number: number, checkpoints: map[topology.RangeID]checkpoint{}, users: map[uint64]int{}}
 	return w, files.MkdirAll(w.Dir, 0o700)
 }
 
-func (w *Folder) publish() { w.published.Store(new(maps.Clone(w.checkpoints))) }
+// set replaces a range's checkpoint, or ends it if that is nil.
+func (w *Folder) set(id topology.RangeID, c *checkpoint) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for file, size := range w.checkpoints[id].files {
+		if w.users[file]--; w.users[file] == 0 {
+			delete(w.users, file)
+			w.bytes -= size
+		}
+	}
+	if delete(w.checkpoints, id); c == nil {
+		return
+	}
+	w.checkpoints[id] = *c
+	for file, size := range c.files {
+		if w.users[file]++; w.users[file] == 1 {
+			w.bytes += size
+		}
+	}
+}
+
+// Bytes returns the size of the Files.
+func (w *Folder) Bytes() int64 { return w.bytes }
 
 // Path returns that of a file.
 func (w *Folder) Path(file uint64) string { return w.fs.PathJoin(w.Dir, fmt.Sprintf("%016x", file)) }
@@ -63,20 +87,20 @@ func (w *Folder) Save(images map[topology.RangeID]*Image, pace, pause func()) (o
 	}
 	for _, id := range slices.Sorted(maps.Keys(images)) {
 		if m := images[id]; m == nil {
-			delete(w.checkpoints, id)
+			w.set(id, nil)
 		} else if m.change != w.checkpoints[id].change {
-			if w.checkpoints[id], err = w.writeCheckpoint(m, old, pace, pause); err != nil {
+			written, err := w.writeCheckpoint(m, old, pace, pause)
+			if err != nil {
 				return nil, err
 			}
+			w.set(id, &written)
 			created = created || w.Newest(id) != 0
 		}
 	}
-	if w.publish(); created {
+	if created {
 		err = durable.SyncDir(w.fs, w.Dir)
 	}
-	for file := range w.Files() {
-		delete(old.files, file)
-	}
+	maps.DeleteFunc(old.files, func(file uint64, _ int64) bool { return w.users[file] > 0 })
 	return slices.Sorted(maps.Keys(old.files)), err
 }
 
@@ -87,13 +111,15 @@ func (w *Folder) Resume(l Loaded, m *Image) {
 		saved.columns = savedColumns(m.groups[i].columns)
 		c.groups[m.groups[i].id()] = saved
 	}
-	w.checkpoints[m.ID] = c
-	w.publish()
+	w.set(m.ID, &c)
 }
 
 // Scrub checks each file of each range, and tells found of those that it cannot read. It ends early if pace returns false.
 func (w *Folder) Scrub(pace func() bool, found func(topology.RangeID, uint64, error)) {
-	for id, c := range *w.published.Load() {
+	w.mu.Lock()
+	all := maps.Clone(w.checkpoints)
+	w.mu.Unlock()
+	for id, c := range all {
 		for file, size := range c.files {
 			if err := w.checkFile(file, size, pace); err != nil {
 				found(id, file, err)
@@ -108,7 +134,7 @@ func (w *Folder) GiveUp(id topology.RangeID, file uint64) bool {
 	_, needed := c.files[file]
 	if needed {
 		c.change, c.groups = 0, nil
-		w.checkpoints[id] = c
+		w.set(id, &c)
 	}
 	return needed
 }

@@ -262,7 +262,7 @@ func (w *Writer) write(jobs []*Job) error {
 
 // Measure brings DiskBytes up to date. Others may call it only before any job saves a range.
 func (w *Writer) Measure() {
-	w.diskBytes.Store(int64(w.db.Metrics().DiskSpaceUsage()) + w.checkpoints.Files().Total())
+	w.diskBytes.Store(int64(w.db.Metrics().DiskSpaceUsage()) + w.checkpoints.Bytes())
 }
 
 // writeRecords writes the images' checkpoints, and adds their records to the batch. It

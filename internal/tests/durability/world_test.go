@@ -66,6 +66,7 @@ func newWorld(t *testing.T) *world {
 		cluster: &cluster{t: t, started: time.Now(), counts: map[string]int{}, tuning: replica.Tuning{
 			CheckpointAge: pick(200*time.Millisecond, time.Second, 10*time.Second), CheckpointBytes: 8 << 20, SegmentBytes: 128 << 10,
 			RetainBytes: pick[int64](1, 1, 4<<20), HistoryBytesPerSecond: pick[int64](512<<10, 48<<20), SegmentAge: pick(0, time.Second),
+			TickedReplicas: pick(0, 1),
 		}},
 		retention: pick(0, 0, 2*hour, 10*hour), corrects: rand.IntN(4) > 0, follows: rand.IntN(2) > 0,
 		sealsAfter: pick(0, 0, *duration/3, *duration*2/3),

@@ -142,6 +142,7 @@ func TestPosts(t *testing.T) {
 }
 
 // TestTempos has nodes of every tempo side by side, whose patient clients' posts and commits wait for rounds, beats and other packets.
+// In half of the runs, replicas rest between ticks as they do on a node with thousands.
 func TestTempos(t *testing.T) {
-	playSeeds(t, 4, func(c *simulation) { c.setup.tempos = true }, func(r Report) int { return r.Writes / 20 })
+	playSeeds(t, 4, func(c *simulation) { c.setup.tempos, c.setup.tuning.TickedReplicas = true, pick(c.world, 0, 1) }, func(r Report) int { return r.Writes / 20 })
 }
