@@ -45,7 +45,7 @@ func TestASaveWritesOnlyTheGroupsThatChanged(t *testing.T) {
 		write(line, 0)
 	}
 	check(t, save(r))
-	whole := s.checkpoints.Files().Total()
+	whole := s.checkpoints.Bytes()
 	for line := range lines {
 		write(line, 1)
 		check(t, save(r))
@@ -145,6 +145,9 @@ func TestNeitherASealNorASplitNorAStartWritesReadingsAgain(t *testing.T) {
 	}
 	check(t, save(r.Range))
 	whole := r.store.checkpoints.Files().Total()
+	if counted := r.store.checkpoints.Bytes(); counted != whole {
+		t.Fatalf("the files take %d bytes, and %d are counted", whole, counted)
+	}
 	expectSmall := func(after string, ranges ...*Range) {
 		count := int64(0)
 		for _, saved := range ranges {
