@@ -13,8 +13,8 @@ The folder's claims are also kept for another cluster, which may be a restored c
 | Read the stored label | An ingest token may not read, and OPC UA's and SenML's labels are not stored |
 | Ask for each new device | Decoding would wait for the cluster, one device at a time |
 
-**Not changed.** A backup lacks the list, so losing the folder and the cluster at once still frees the names. Two subscribers that feed one sensor learn each other's claims only when they add one.
+A backup has the lists too, since a site can lose the folder and the cluster at once. Rows of that table can only be read by key, so one more list names them all.
 
-**Test.** `TestASensorKeepsItsDeviceWhenTheStateIsLost`.
+**Tests.** `TestASensorKeepsItsDeviceWhenTheStateIsLost`, `TestARestoredClusterHasEveryClaim`.
 
 **Cost.** One commit before a post that has a new labelled sensor, for each 1,024 claims.

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"net/http"
 
-	"shoal/internal/server/ingest"
+	"shoal/internal/sql/claims"
 	"shoal/internal/values/version"
 )
 
-// maxClaimsBytes has room for ingest.MostClaims.
-const maxClaimsBytes = 48 * ingest.MostClaims
+// maxClaimsBytes has room for claims.Most.
+const maxClaimsBytes = 48 * claims.Most
 
 // serveClaims keeps a list for each table and each limit to plants, so that nobody claims a sensor that they may not write.
 func (a *api) serveClaims(w http.ResponseWriter, r *http.Request, from caller) {
@@ -18,12 +18,12 @@ func (a *api) serveClaims(w http.ResponseWriter, r *http.Request, from caller) {
 		writeError(w, http.StatusNotFound, "claims are kept once the upgrade is finalized")
 		return
 	}
-	var offered ingest.Claims
+	var offered claims.Page
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxClaimsBytes)).Decode(&offered); err != nil {
 		writeError(w, http.StatusBadRequest, `the body is not like {"next": 0, "claims": [[1, 2]]}: `+err.Error())
 		return
 	}
-	shared, err := a.Saver.ShareClaims(from.Timed(r.Context()), fmt.Sprintf("%q %q", r.URL.Query().Get("table"), from.Plants), offered)
+	shared, err := claims.Named(fmt.Sprintf("%q %q", r.URL.Query().Get("table"), from.Plants)).Share(from.Timed(r.Context()), a.Saver.Writer, offered)
 	if err != nil {
 		writeError(w, http.StatusServiceUnavailable, from.Plants.Redact(err).Error())
 		return

@@ -21,7 +21,7 @@ type Source struct {
 	Cluster string
 	// Exporter may be nil.
 	Exporter backend.Exporter
-	// Writer is only asked for the counters of sequences.
+	// Writer reaches the counters of sequences, and the claims.
 	Writer backend.Writer
 	// Kept is the snapshot that the transaction keeps. It has no Stamp if there is none.
 	Kept backend.Snapshot

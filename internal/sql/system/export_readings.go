@@ -27,6 +27,8 @@ var backupFunctions = map[string]struct {
 	"load_restore":  {loadRestore, types.Bool, []types.Type{types.Int8}},
 	"note_backup":   {noteBackup, types.Bool, []types.Type{types.Timestamptz}},
 	"owns_backup":   {ownsBackup, types.Bool, []types.Type{types.Timestamptz}},
+	"export_claims": {exportClaims, types.Text, nil},
+	"import_claims": {importClaims, types.Bool, []types.Type{types.Text}},
 	"end_restore":   {endRestore, types.Bool, []types.Type{types.Int8}},
 }
 

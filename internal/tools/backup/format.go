@@ -46,6 +46,8 @@ type Manifest struct {
 	Cluster string `json:"cluster,omitempty"`
 	// Accounts is the result of shoal.export_accounts(), or empty if the backup has no users.
 	Accounts string `json:"accounts,omitempty"`
+	// Claims is the result of shoal.export_claims().
+	Claims string `json:"claims,omitempty"`
 	// Noted says that the cluster remembers the backup, which a copy of its folders from before then does not.
 	Noted bool `json:"noted,omitempty"`
 	// Extended says that the pages list the stretches that were deleted. Those of release 0.4.0 have only tombstones.

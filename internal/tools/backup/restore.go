@@ -54,6 +54,13 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 		if manifest.Withheld, err = restoreRetentions(ctx, connection, manifest); err != nil {
 			return err
 		}
+		if manifest.Claims != "" && !isPartial {
+			if _, err := connection.Exec(ctx, "SELECT shoal.import_claims($1)", manifest.Claims); client.IsRefusal(err) {
+				omitted = append(omitted, fmt.Errorf("which device has which sensor of shoal mqtt: %w", err))
+			} else if err != nil {
+				return err
+			}
+		}
 		settings, doubtful, err := schema.chooseSettings(ctx, connection)
 		if err != nil {
 			return err

@@ -95,6 +95,9 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 		if manifest.Revised, err = hasRevisedViews(ctx, connection); err == nil {
 			lines, err = takeSnapshot(ctx, connection, &rows, &manifest)
 		}
+		if err == nil && manifest.Revised {
+			err = connection.QueryRow(ctx, "SELECT shoal.export_claims()").Scan(&manifest.Claims)
+		}
 		if err == nil && !o.NoUsers {
 			err = connection.QueryRow(ctx, "SELECT shoal.export_accounts()").Scan(&manifest.Accounts)
 		}

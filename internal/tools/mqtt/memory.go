@@ -8,7 +8,7 @@ import (
 	"net/url"
 	"time"
 
-	"shoal/internal/server/ingest"
+	"shoal/internal/sql/claims"
 )
 
 const (
@@ -72,7 +72,7 @@ func (m *memory) recall(s *session) {
 }
 
 // exchange takes the cluster's next claims, and returns some that it lacks. Of two for one question, the cluster's first stands.
-func (m *memory) exchange(shared []ingest.Claim) (lacking []ingest.Claim) {
+func (m *memory) exchange(shared []claims.Claim) (lacking []claims.Claim) {
 	for _, c := range shared {
 		if first, isKnown := m.answers[c.Question()]; m.unshared[c.Question()] || !isKnown && !m.isFull() {
 			m.answers[c.Question()], m.hasChanged = c.Answer(), m.hasChanged || first != c.Answer()
@@ -80,7 +80,7 @@ func (m *memory) exchange(shared []ingest.Claim) (lacking []ingest.Claim) {
 		}
 	}
 	for question := range m.unshared {
-		if lacking = append(lacking, ingest.Claim{question, m.answers[question]}); len(lacking) == ingest.MostClaims {
+		if lacking = append(lacking, claims.Claim{question, m.answers[question]}); len(lacking) == claims.Most {
 			break
 		}
 	}
@@ -89,12 +89,12 @@ func (m *memory) exchange(shared []ingest.Claim) (lacking []ingest.Claim) {
 
 // shareClaims brings a memory and the cluster's claims up to date with each other, through the memory's exchange.
 // Once the cluster's have been read, it asks only if there are new ones.
-func (p *poster) shareClaims(ctx context.Context, exchange func([]ingest.Claim) []ingest.Claim) error {
+func (p *poster) shareClaims(ctx context.Context, exchange func([]claims.Claim) []claims.Claim) error {
 	if time.Since(p.claimsRefusedAt) < askAgainAfter {
 		return nil
 	}
 	for lacking := exchange(nil); len(lacking) > 0 || !p.hasAllClaims; {
-		body, _ := json.Marshal(ingest.Claims{Next: p.nextClaims, Claims: lacking})
+		body, _ := json.Marshal(claims.Page{Next: p.nextClaims, Claims: lacking})
 		r, err := p.request(ctx, http.MethodPut, "/claims?table="+url.QueryEscape(p.table), body, false)
 		if err != nil {
 			return err
@@ -106,7 +106,7 @@ func (p *poster) shareClaims(ctx context.Context, exchange func([]ingest.Claim) 
 			p.claimsRefusedAt = time.Now()
 			return nil
 		}
-		var shared ingest.Claims
+		var shared claims.Page
 		if err := json.Unmarshal(r.text, &shared); err != nil {
 			return fmt.Errorf("the cluster's claims cannot be read: %w", err)
 		}

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"testing"
 
-	"shoal/internal/server/ingest"
+	"shoal/internal/sql/claims"
 )
 
 func TestSubscribersAgreeOnTheFirstOfManyClaims(t *testing.T) {
@@ -16,7 +16,7 @@ func TestSubscribersAgreeOnTheFirstOfManyClaims(t *testing.T) {
 		}
 	}
 	first, p := newMemory(), newPoster(&r.config)
-	for question := range uint64(3 * ingest.MostClaims) {
+	for question := range uint64(3 * claims.Most) {
 		// That makes more entries than one reply has, and then some that are full.
 		if first.claim(^question, ^question); question < 100 {
 			share(p, &first)

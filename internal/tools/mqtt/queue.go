@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"shoal/internal/server/ingest"
+	"shoal/internal/sql/claims"
 )
 
 const (
@@ -292,7 +292,7 @@ func (q *queue) roster(allSaved bool) map[string][]byte {
 	return q.host.roster(allSaved, len(q.batches) == 0)
 }
 
-func (q *queue) exchangeClaims(shared []ingest.Claim) []ingest.Claim {
+func (q *queue) exchangeClaims(shared []claims.Claim) []claims.Claim {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.memory.exchange(shared)
