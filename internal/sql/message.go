@@ -91,10 +91,13 @@ func (s *Session) inMessage(x *execution, step func() error) error {
 
 // endMessage returns the context for a commit that ends the message, and belongs to no statement.
 func (s *Session) endMessage(ctx context.Context) context.Context {
+	ended := s.message
+	if s.message = (message{}); ended.began.IsZero() || backend.TimesheetOf(ctx) != nil {
+		return ctx
+	}
 	now := time.Now()
-	age, waited := s.message.owed(now)
-	s.message = message{}
-	if age == 0 && waited == 0 || backend.TimesheetOf(ctx) != nil {
+	age, waited := ended.owed(now)
+	if age == 0 && waited == 0 {
 		return ctx
 	}
 	sheet := backend.WithArrival(ctx, backend.ArrivedAt(now.Add(-max(age, waited))))

@@ -16,14 +16,11 @@ import (
 
 // Prefetch starts to load what any statement uses of the session.
 func (s *Session) Prefetch() {
-	const usualShape, usualLiterals = 1024, 16
 	prefetch.Value(s)
 	prefetch.Value(s.entry)
 	prefetch.Value(s.settings.current)
 	prefetch.Text(s.user)
 	prefetch.Text(s.owner)
-	prefetch.Slice(s.scanned.Shape[:min(cap(s.scanned.Shape), usualShape)])
-	prefetch.Slice(s.scanned.Literals[:min(cap(s.scanned.Literals), usualLiterals)])
 }
 
 // arrival is the part of an execution that its contexts keep.

@@ -144,6 +144,7 @@ func (s *Session) Run(ctx context.Context, text string, sink Sink) error {
 func (s *Session) run(ctx context.Context, text string, sink Sink) error {
 	s.CloseStatement("")
 	source := &s.scanned
+	source.Borrow()
 	defer source.Release()
 	next, found, err := s.scan(text, source)
 	if err != nil {

@@ -216,7 +216,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 			if x.draws.Locked && x.rows == 0 {
 				err = x.mayWait(err)
 			}
-			return countTag("SELECT", x.rows), err
+			return selectTag(x.rows), err
 		}
 	} else {
 		p.change = newChange(p.catalog, bound, query)
@@ -229,4 +229,19 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 
 func countTag(verb string, rows int64) string {
 	return verb + " " + strconv.FormatInt(rows, 10)
+}
+
+// selectTags spares a small result the making of its tag.
+var selectTags = func() (tags [256]string) {
+	for rows := range tags {
+		tags[rows] = countTag("SELECT", int64(rows))
+	}
+	return tags
+}()
+
+func selectTag(rows int64) string {
+	if rows < int64(len(selectTags)) {
+		return selectTags[rows]
+	}
+	return countTag("SELECT", rows)
 }

@@ -25,7 +25,7 @@ type readQueue struct {
 
 	mutex  sync.Mutex
 	held   int
-	byUser map[string]int
+	byUser userCounts
 	// work is a moving average of the reads' work, and interval one of the time between their
 	// departures while there is a queue. The first misses what else the cores do, and the second
 	// reads that take turns and end together. A stall adds little to either.
@@ -39,7 +39,7 @@ type readQueue struct {
 }
 
 func newReadQueue(cores int) readQueue {
-	return readQueue{slots: cores, least: minServing * cores, most: maxServing * cores, byUser: map[string]int{}}
+	return readQueue{slots: cores, least: minServing * cores, most: maxServing * cores, byUser: userCounts{others: map[string]int{}}}
 }
 
 // enter reports whether there is room for one more. If so, leave or stepAside follows.
@@ -51,7 +51,7 @@ func (g *readQueue) enter(now time.Duration, user string, behindAt time.Duration
 		backlog = g.backlog()
 	}
 	overloaded := g.lasts(now, backlog, MaxBacklog, g.held, behindAt) || backlog >= hopeless
-	if g.held >= g.most || overloaded && g.byUser[user] >= modestShare {
+	if g.held >= g.most || overloaded && *g.byUser.of(user) >= modestShare {
 		g.refusedAt = now
 		return false
 	}
@@ -93,7 +93,7 @@ func (g *readQueue) stepAside(user string) {
 
 func (g *readQueue) addLocked(user string, count int) {
 	g.held += count
-	addTo(g.byUser, user, count)
+	*g.byUser.of(user) += count
 	g.queued.Store(int64(max(g.held-g.slots, 0)) * int64(max(g.interval, g.work/time.Duration(g.slots))))
 }
 
@@ -111,11 +111,21 @@ func (g *readQueue) overhead() time.Duration {
 	return g.interval - g.work/time.Duration(g.slots)
 }
 
-func addTo(counts map[string]int, user string, count int) {
-	count += counts[user]
-	if count == 0 {
-		delete(counts, user)
-	} else {
-		counts[user] = count
+// userCounts keeps the last user's count outside its map, so that one user's reads never touch that.
+type userCounts struct {
+	user   string
+	count  int
+	others map[string]int
+}
+
+// of returns a user's count, which is valid until the next call.
+func (c *userCounts) of(user string) *int {
+	if user != c.user {
+		if c.count != 0 {
+			c.others[c.user] = c.count
+		}
+		c.user, c.count = user, c.others[user]
+		delete(c.others, user)
 	}
+	return &c.count
 }

@@ -134,7 +134,8 @@ func (s *sampler) add(sample Sample, cost int64) {
 // clone detaches a sample from the request buffer that its keys may point into.
 func (s Sample) clone() Sample {
 	clone := func(span keys.Span) keys.Span {
-		return keys.Span{Start: keys.Key(strings.Clone(string(span.Start))), End: keys.Key(strings.Clone(string(span.End)))}
+		both := keys.Key(strings.Join([]string{string(span.Start), string(span.End)}, ""))
+		return keys.Span{Start: both[:len(span.Start)], End: both[len(span.Start):]}
 	}
 	served := clone(s.Served)
 	if s.Whole == s.Served {

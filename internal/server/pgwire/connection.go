@@ -46,6 +46,8 @@ type connection struct {
 	in     input
 	peeked pgproto3.FrontendMessage
 	out    []byte
+	// borrowed is where in and out have their memory from, or nil while the connection rests with neither in use.
+	borrowed *buffers
 	// reading is what a wait for input is for, and waits tells other goroutines of the current one.
 	reading activity.Wait
 	waits   atomic.Uint64
@@ -117,13 +119,14 @@ func (c *connection) serve() {
 	}()
 
 	var err error
-	if c.session == nil {
+	if c.borrowBuffers(); c.session == nil {
 		err = c.startUp()
 	}
 	for err == nil {
 		err = c.serveMessage()
 	}
 	if errors.Is(err, poller.ErrNoInput) {
+		c.returnBuffers()
 		if err = c.raw.Rest(c.resume, c.session.TookSnapshot()); err == nil {
 			rests = true
 			return

@@ -53,11 +53,8 @@ func (c *connection) BeginWait(forInput bool) {
 
 // EndWait counts the wait, and starts to load what has left the core's caches meanwhile.
 func (c *connection) EndWait() {
-	const usualMessage = 768
 	prefetch.Value(c)
 	prefetch.Value(c.session)
-	prefetch.Slice(c.in.buffer[:min(len(c.in.buffer), usualMessage)])
-	prefetch.Slice(c.out[:min(cap(c.out), usualMessage)])
 	c.session.Prefetch()
 	c.session.EndClientWait()
 	c.waits.Store((c.waits.Load()>>waitBits + 1) << waitBits)

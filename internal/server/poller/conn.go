@@ -62,6 +62,9 @@ type Conn struct {
 	batch  *batch
 	unread time.Duration
 
+	// likeness is that of the input which ended the last rest.
+	likeness uint64
+
 	// These belong to the Intake's tempo. The connection was in each batch from firstBeat to lastBeat.
 	talkedIn, firstBeat, lastBeat uint64
 }
@@ -219,6 +222,7 @@ func (c *Conn) fill(from *watcher, b *batch, late bool) bool {
 	case c.onInput != nil:
 		c.count, c.err = cpu.ReadNow(uintptr(c.fd), scratch)
 		c.arrived, c.taken, c.rested, c.brimming = append(c.arrived[:0], scratch[:c.count]...), 0, true, c.count == len(scratch)
+		c.likeness = likenessOf(scratch[:c.count])
 	case c.into != nil:
 		c.count, c.err = cpu.ReadNow(uintptr(c.fd), c.into)
 	default:

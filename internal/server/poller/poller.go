@@ -13,6 +13,8 @@
 package poller
 
 import (
+	"cmp"
+	"hash/maphash"
 	"net"
 	"slices"
 	"sync"
@@ -113,13 +115,24 @@ type batch struct {
 	read, answered time.Time
 }
 
+var likenessSeed = maphash.MakeSeed()
+
+// likenessOf returns a number by which a batch is ordered. Inputs that start alike then run one after another, on
+// warm caches, and so do equal ones, which can share their reads.
+func likenessOf(input []byte) uint64 {
+	// A message starts with its length, which varies with its literals.
+	const skipped, start = 5, 48
+	head := input[min(skipped, len(input)):min(start, len(input))]
+	return maphash.Bytes(likenessSeed, head)<<48 | uint64(len(input))<<32 | maphash.Bytes(likenessSeed, input)>>32
+}
+
 // release wakes the connections, once.
 func (in *Intake) release(b *batch) {
 	if b.released.Swap(true) {
 		return
 	}
 	b.answered = time.Now()
-	resting := make([]*cpu.Job, 0, 32)
+	resting := make([]*cpu.Job, 0, 128)
 	for _, c := range b.conns {
 		if c.onInput == nil {
 			c.woken <- struct{}{}
@@ -221,6 +234,7 @@ func (in *Intake) start(b *batch) (answered chan struct{}) {
 		}
 	}
 	snapshot := in.config.Prefetch(step)
+	slices.SortFunc(b.conns, func(x, y *Conn) int { return cmp.Compare(x.likeness, y.likeness) })
 	for _, c := range b.conns {
 		c.snapshot = snapshot
 	}

@@ -42,9 +42,12 @@ type slot struct {
 	input   *builtin.Function
 	// opaque is the value of a literal that only the parser can read. That one is pinned too.
 	opaque string
+	// interval, unless it is NULL, is the value of the text with which the plan was made.
+	interval     types.Value
+	intervalText string
 }
 
-func (s slot) text(literal parse.Literal) string {
+func (s *slot) text(literal parse.Literal) string {
 	if s.opaque != "" {
 		return s.opaque
 	}
@@ -118,7 +121,8 @@ func (l *Literals) NameThePresent(source *parse.Statement) bool {
 // Append appends the values of the lifted literals of a statement that fits.
 func (l *Literals) Append(task *cpu.Task, args []types.Value, env *builtin.Env, source *parse.Statement) ([]types.Value, error) {
 	room := len(source.Text) + types.MaxExpansion
-	for _, s := range l.slots {
+	for i := range l.slots {
+		s := &l.slots[i]
 		args = append(args, types.Null())
 		var err error
 		if last, literal := args[len(args)-1:], source.Literals[s.literal]; literal.IsList() {
@@ -137,9 +141,13 @@ func (l *Literals) Append(task *cpu.Task, args []types.Value, env *builtin.Env, 
 }
 
 // read sets the one element of into.
-func (s slot) read(into []types.Value, env *builtin.Env, source *parse.Statement, literal parse.Literal) error {
+func (s *slot) read(into []types.Value, env *builtin.Env, source *parse.Statement, literal parse.Literal) error {
 	into[0] = types.NewText(s.text(literal))
 	if s.input.Result == types.Text {
+		return nil
+	}
+	if value, ok := s.readUsual(into[0].Text(), env); ok {
+		into[0] = value
 		return nil
 	}
 	value, err := s.input.Call(env, into)
@@ -156,8 +164,17 @@ func (s slot) read(into []types.Value, env *builtin.Env, source *parse.Statement
 	return nil
 }
 
+// readUsual is a short way for the bounds of time windows.
+func (s *slot) readUsual(text string, env *builtin.Env) (_ types.Value, ok bool) {
+	if s.input.Result == types.Timestamptz && s.input.Name == builtin.CastName {
+		micros, ok := types.ParseISO(types.Timestamptz, text, env.Zone)
+		return types.NewTimestamp(micros), ok
+	}
+	return s.interval, !s.interval.IsNull() && text == s.intervalText
+}
+
 // readList is read for a list, which becomes an array.
-func (s slot) readList(task *cpu.Task, into []types.Value, env *builtin.Env, source *parse.Statement, list parse.Literal) (err error) {
+func (s *slot) readList(task *cpu.Task, into []types.Value, env *builtin.Env, source *parse.Statement, list parse.Literal) (err error) {
 	defer task.Pause()
 	pacer, room := cpu.Pacer{Task: task}, len(list.Source)+types.MaxExpansion
 	into[0] = types.CollectArray(func(yield func(types.Value) bool) {
@@ -220,7 +237,14 @@ func (t *literalTracker) lift(literal int, input *builtin.Function, share bool) 
 		t.result.twins = append(t.result.twins, twin{t.result.slots[number].literal, literal})
 		return number
 	}
-	t.result.slots = append(t.result.slots, slot{literal: literal, input: input})
+	lifted := slot{literal: literal, input: input}
+	if source := t.source[literal]; input.Result == types.Interval && source.Kind == parse.String {
+		// A wrong one is refused when it is read.
+		if value, err := input.Call(new(builtin.Env), []types.Value{types.NewText(source.Value())}); err == nil {
+			lifted.interval, lifted.intervalText = value, strings.Clone(source.Value())
+		}
+	}
+	t.result.slots = append(t.result.slots, lifted)
 	if share {
 		t.shared[key] = len(t.result.slots) - 1
 	}
@@ -236,7 +260,7 @@ func (t *literalTracker) liftOpaque(at int32, text string, input *builtin.Functi
 	}
 	number = slices.IndexFunc(t.result.slots, func(s slot) bool { return s.opaque == text && s.input.ID == input.ID })
 	if number < 0 {
-		number, t.result.slots = len(t.result.slots), append(t.result.slots, slot{literal, input, text})
+		number, t.result.slots = len(t.result.slots), append(t.result.slots, slot{literal: literal, input: input, opaque: text})
 	}
 	return number, true
 }

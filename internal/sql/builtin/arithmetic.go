@@ -14,7 +14,7 @@ func arithmetic() []*definition {
 	all := []*definition{
 		try2("+(numeric, numeric) numeric", types.Decimal.Add).first(addingSmallNumerics(1)),
 		try2("-(numeric, numeric) numeric", types.Decimal.Subtract).first(addingSmallNumerics(-1)),
-		try2("*(numeric, numeric) numeric", types.Decimal.Multiply),
+		try2("*(numeric, numeric) numeric", types.Decimal.Multiply).first(multiplyingWholeNumerics),
 		try2("/(numeric, numeric) numeric", types.Decimal.Divide),
 		try2("%(numeric, numeric) numeric", types.Decimal.Modulo),
 		try2("mod(numeric, numeric) numeric", types.Decimal.Modulo),

@@ -298,6 +298,7 @@ func castNumber(f *Function) {
 		}
 	case [2]types.Kind{types.KindInt, types.KindNumeric}:
 		lift1(f, func(_ *Env, n int64) (types.Decimal, error) { return types.NewDecimal(n, 0), nil })
+		f.tryFirst(intsToNumerics)
 	case [2]types.Kind{types.KindFloat, types.KindInt}:
 		lift1(f, func(_ *Env, x float64) (int64, error) { return floatToInt(to, x) })
 		f.tryFirst(floatsToInts(to))

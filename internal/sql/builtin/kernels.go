@@ -248,3 +248,27 @@ func addingSmallNumerics(sign int64) kernel {
 		return true
 	}
 }
+
+func intsToNumerics(args []*types.Vector, out *types.Vector) bool {
+	ints := args[0].Ints
+	for i, mask := 0, rowMask(len(ints)); i < len(out.Values); i++ {
+		out.Values[i] = types.NewNumeric(types.NewDecimal(ints[i&mask], 0))
+	}
+	return true
+}
+
+// multiplyingWholeNumerics takes those of up to 32 bits, such as counts.
+func multiplyingWholeNumerics(args []*types.Vector, out *types.Vector) bool {
+	as, bs := args[0].Values, args[1].Values
+	aMask, bMask := rowMask(len(as)), rowMask(len(bs))
+	for i := range out.Values {
+		x, y := as[i&aMask].Numeric(), bs[i&bMask].Numeric()
+		a, aSmall := x.Small()
+		b, bSmall := y.Small()
+		if (!aSmall || !bSmall || x.Scale() != 0 || y.Scale() != 0 || a != int64(int32(a)) || b != int64(int32(b))) && !out.IsNull(i) {
+			return false
+		}
+		out.Values[i] = types.NewNumeric(types.NewDecimal(a*b, 0))
+	}
+	return true
+}

@@ -47,6 +47,9 @@ func (o operand) value() (types.Value, error) {
 			return value, err
 		}
 	}
+	if u, ok := o.evaluator.(*uniform); ok && u.scalar != nil {
+		return u.value()
+	}
 	v, err := o.eval(rows{n: 1})
 	if err != nil {
 		return types.Null(), err
@@ -128,7 +131,11 @@ func (b builder) expr(e plan.Expr, from source) operand {
 	b.x.addPart()
 	o := b.bareExpr(e, from)
 	if _, isGiven := o.evaluator.(*given); o.variation != perRow && !isGiven {
-		o.evaluator = &uniform{x: b.x, inner: o.evaluator, cached: o.variation == perRun, kind: e.ResultType().Kind()}
+		u := &uniform{x: b.x, inner: o.evaluator, cached: o.variation == perRun, kind: e.ResultType().Kind()}
+		if c, ok := o.evaluator.(*call); ok && u.cached && u.kind == types.KindTimestamp && c.function.Result.Kind() == u.kind {
+			u.scalar = c
+		}
+		o.evaluator = u
 	}
 	o.evaluator = b.x.counting(o.evaluator)
 	return o
@@ -202,6 +209,25 @@ type uniform struct {
 	// wide, unless it is nil, holds filled copies of one.
 	wide   *types.Vector
 	filled int
+	// scalar is inner again, if that computes a time. Those are mostly bounds, which need no vector. It gave time in timeEpoch.
+	scalar    *call
+	time      types.Value
+	timeEpoch uint64
+}
+
+func (u *uniform) value() (_ types.Value, err error) {
+	if u.timeEpoch != u.x.epoch {
+		c := u.scalar
+		if c.row, err = c.args.values(c.row[:0]); err != nil {
+			return types.Null(), err
+		}
+		c.x.applying = &c.held
+		if u.time, err = c.function.Call(c.x.functions, c.row); err != nil {
+			return types.Null(), err
+		}
+		u.timeEpoch = u.x.epoch
+	}
+	return u.time, nil
 }
 
 func (u *uniform) eval(r rows) (_ *types.Vector, err error) {
@@ -284,8 +310,9 @@ type call struct {
 	x        *execution
 	function *builtin.Function
 	args     operands
-	out      types.Vector
+	row      []types.Value
 	held     account
+	out      types.Vector
 }
 
 func (b builder) call(e *plan.Call, from source) operand {

@@ -165,6 +165,7 @@ func (b builder) gather(n *plan.Gather) operator {
 		boxes: b.boxFinder(n.Spans, deviceKeys), union: b.unionReads, shipped: make([][]byte, len(n.Tables)),
 	}
 	g.hash, g.own.gather = crc32.ChecksumIEEE(g.fragment), g
+	g.own.volatile = plan.NodeTraits(n.Fragment.Root).Volatile
 	for _, since := range n.Since {
 		// Most are also arguments, and are then computed once.
 		if i := slices.IndexFunc(n.Args, func(arg plan.Expr) bool { return reflect.DeepEqual(arg, since) }); i >= 0 && g.args.list[i].variation == perRun {
@@ -192,7 +193,12 @@ func (g *gather) run(next sink) (err error) {
 	if err := g.computeArgs(); err != nil {
 		return err
 	}
-	if g.next, read.Frozen = next, g.frozenBuckets(); len(read.Frozen) == 0 && g.own.suits() {
+	g.next, read.Frozen = next, g.frozenBuckets()
+	small := len(read.Frozen) == 0 && g.own.suits()
+	if small && g.own.repeats(read) {
+		return g.own.pushRows()
+	}
+	if g.own.last.stamp = 0; small {
 		read.Own = &g.own
 	} else if read.Args, err = g.encodeArgs(); err != nil {
 		return err

@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
 	"shoal/internal/sql/exec/column"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
 
@@ -36,6 +40,38 @@ type ownRead struct {
 	// rest counts down from ownRest.
 	rest int
 	held account
+	// last is what the gather's rows answer, unless its stamp is 0. volatile says that they never answer twice.
+	last     question
+	volatile bool
+}
+
+// question is all that a fragment's rows depend on.
+type question struct {
+	stamp               topology.Stamp
+	now, statementStart int64
+	zone                *types.Zone
+	cutoffs             cutoffs
+	spans               []keys.Span
+	arguments           []types.Value
+}
+
+// repeats reports whether the gather has the rows of a read already. Screens that show the same panel ask the very
+// same thing within one batch of statements, and those run one after another.
+func (o *ownRead) repeats(read *backend.Read) bool {
+	g, last := o.gather, &o.last
+	env := g.x.functions
+	return last.stamp == read.Snapshot.Stamp && last.stamp != 0 && slices.Equal(last.spans, read.Spans) && slices.Equal(last.arguments, g.arguments) &&
+		last.now == env.Now && last.statementStart == env.StatementStart && last.zone == env.Zone && o.executor == g.x.env.Executor &&
+		slices.Equal(last.cutoffs, cutoffsIn(make(cutoffs, 0, 4), g.scanned, &read.Snapshot))
+}
+
+// remember follows a read that has been served.
+func (o *ownRead) remember() {
+	g, last := o.gather, &o.last
+	if env := g.x.functions; !o.volatile && len(g.shipped) == 0 {
+		last.stamp, last.now, last.statementStart, last.zone = g.read.Snapshot.Stamp, env.Now, env.StatementStart, env.Zone
+		last.spans, last.arguments = append(last.spans[:0], g.read.Spans...), append(last.arguments[:0], g.arguments...)
+	}
 }
 
 // suits reports whether the read whose arguments have just been computed is worth an attempt.
@@ -75,10 +111,15 @@ func (o *ownRead) Run(ctx context.Context, views []scan.View) (err error) {
 
 // Consume implements backend.OwnRead.
 func (o *ownRead) Consume() error {
-	g := o.gather
-	if err := g.x.yield(); err != nil {
+	o.remember()
+	if err := o.gather.x.yield(); err != nil {
 		return err
 	}
+	return o.pushRows()
+}
+
+func (o *ownRead) pushRows() error {
+	g := o.gather
 	return cmp.Or(o.pushAll(g.x, o.n, g.next), g.x.pace(o.n))
 }
 
@@ -88,7 +129,8 @@ func (o *ownRead) give(ctx context.Context, t *fragmentTree) {
 	t.functions.Follow(g.x.functions)
 	t.begin(ctx, &t.functions, append(t.params[:0], g.arguments...), g.x.env.MemoryLimit)
 	t.failures, t.state.from, t.state.tables = nil, position{}, append(t.state.tables[:0], g.shipped...)
-	t.state.cutoffs = cutoffsIn(t.state.cutoffs[:0], g.scanned, &g.x.env.Snapshot)
+	o.last.cutoffs = cutoffsIn(o.last.cutoffs[:0], g.scanned, &g.x.env.Snapshot)
+	t.state.cutoffs = append(t.state.cutoffs[:0], o.last.cutoffs...)
 }
 
 // push keeps the fragment's rows.

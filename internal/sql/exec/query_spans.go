@@ -31,6 +31,8 @@ type nameRange struct {
 // after returns the lowest name above name. Names do not contain NUL.
 func after(name string) string { return name + "\x01" }
 
+func (r *nameRange) isAll() bool { return !r.exact && !r.bounded && r.low == "" }
+
 func (r nameRange) contains(name string) bool {
 	if r.exact {
 		return name == r.low
@@ -76,16 +78,13 @@ func (b *box) span() (keys.Span, int) {
 	if fixed == len(b) {
 		return keys.DevicePoint(names[0], names[1], names[2]), fixed
 	}
-	span := keys.Prefix(names[:fixed]...)
-	if next := b[fixed]; next.bounded {
-		span.End = span.Start + keys.Key(next.high)
-	}
-	span.Start += keys.Key(b[fixed].low)
-	return span, fixed
+	next := &b[fixed]
+	return keys.Within(names[:fixed], next.low, next.high, next.bounded), fixed
 }
 
 // keySpace is the parts of a key, as strings that order as their values do.
 type keySpace struct {
+	ofDevices bool
 	// part returns the position of a column in the key, or a negative number.
 	part func(plan.Column) int
 	name func(types.Value) string
@@ -95,7 +94,7 @@ type keySpace struct {
 	after func(name string) string
 }
 
-var deviceKeys = keySpace{part: plan.Column.KeyPart, name: types.Value.Text, start: func(prefix string) string { return prefix }, after: after}
+var deviceKeys = keySpace{ofDevices: true, part: plan.Column.KeyPart, name: types.Value.Text, start: func(prefix string) string { return prefix }, after: after}
 
 // boxFinder works out boxes that hold all the keys of which a condition is true.
 type boxFinder struct {
@@ -104,16 +103,16 @@ type boxFinder struct {
 	// not involve the key.
 	children    []*boxFinder
 	conjunction bool
-	// compares says that a test is of a part against one value.
-	compares bool
-	space    keySpace
-	part     int
-	rangeOf  func(types.Value) nameRange
-	values   operands
-	names    []types.Value
-	boxes    []box
-	spare    []box
-	x        *execution
+	// compares is set if the test is of a part against one value, and fixes if that is the name of a device's part.
+	compares, fixes bool
+	space           keySpace
+	part            int
+	rangeOf         func(types.Value) nameRange
+	values          operands
+	names           []types.Value
+	boxes           []box
+	spare           []box
+	x               *execution
 	// held is for the boxes, and namesHeld for the copies of names that end them.
 	held, namesHeld account
 }
@@ -144,7 +143,9 @@ func (b builder) boxFinder(e plan.Expr, space keySpace) *boxFinder {
 		key, values = e.Arg, []plan.Expr{e.Array}
 	}
 	if column, ok := key.(plan.Column); ok && space.part(column) >= 0 {
-		_, f.compares = e.(*plan.Compare)
+		var test *plan.Compare
+		test, f.compares = e.(*plan.Compare)
+		f.fixes = f.compares && test.Op == plan.Equal && space.ofDevices
 		f.part = space.part(column)
 	} else {
 		values, f.rangeOf = []plan.Expr{e}, nil
@@ -181,6 +182,9 @@ func (f *boxFinder) find() (_ []box, err error) {
 		if err := f.charge(); err != nil {
 			return nil, err
 		}
+	}
+	if f.values.list == nil {
+		return f.boxes, f.charge()
 	}
 	if f.names, err = f.values.values(f.names[:0]); err != nil {
 		return nil, err
@@ -254,6 +258,11 @@ func (f *boxFinder) narrowPart(test *boxFinder) error {
 		f.boxes = f.boxes[:0]
 		return err
 	}
+	if len(f.boxes) == 1 && test.fixes && f.boxes[0][test.part].isAll() {
+		part := &f.boxes[0][test.part]
+		part.low, part.exact = name.Text(), true
+		return nil
+	}
 	allowed, kept := test.rangeOf(name), f.boxes[:0]
 	for _, b := range f.boxes {
 		var ok bool
@@ -317,8 +326,8 @@ func spansOf(scratch []keys.Span, boxes []box) (spans []keys.Span, fixed int) {
 		for listed < len(boxes) && boxes[0].isPointBeside(&boxes[listed]) {
 			listed++
 		}
-		for _, b := range joinPoints(boxes[:listed]) {
-			if span, n := b.span(); !span.Empty() {
+		for i := range joinPoints(boxes[:listed]) {
+			if span, n := boxes[i].span(); !span.Empty() {
 				spans, fixed = append(spans, span), min(fixed, n)
 			}
 		}

@@ -33,6 +33,8 @@ type Statement struct {
 	pacer cpu.Pacer
 	// tokens is nil until an Excerpt needs them.
 	tokens []*pg.ScanToken
+	// lender is what Borrow has the slices from.
+	lender *Statement
 }
 
 // Literal is a constant as it is written.
@@ -87,22 +89,32 @@ func (s *Statement) Grow(length int) {
 	s.Shape, s.Literals = slices.Grow(s.Shape, length), slices.Grow(s.Literals, typicalLiterals)
 }
 
-// Release lets go of the scanned text, and of slices that grew unusually large.
+// Borrow gives a statement slices until Release. They are mostly those of the last on its core, and still in the cache.
+func (s *Statement) Borrow() {
+	s.lender, _ = usualStatements.Get().(*Statement)
+	s.Shape, s.Literals = s.lender.Shape, s.lender.Literals
+}
+
+// Release lets go of the scanned text, and of the slices.
 func (s *Statement) Release() {
 	if cap(s.Literals) <= maxSpareLiterals {
 		clear(s.Literals[:cap(s.Literals)])
 	}
-	s.Text, s.tokens = "", nil
-	if cap(s.Shape) > maxKeptShape || cap(s.Literals) > maxKeptLiterals {
-		if cap(s.Shape) <= maxSpareShape && cap(s.Literals) <= maxSpareLiterals {
-			spareStatements.Put(&Statement{Shape: s.Shape[:0], Literals: s.Literals[:0]})
+	if spare := s.lender; spare != nil && cap(s.Shape) <= maxSpareShape && cap(s.Literals) <= maxSpareLiterals {
+		if spare.Shape, spare.Literals = s.Shape[:0], s.Literals[:0]; cap(s.Shape) > maxKeptShape || cap(s.Literals) > maxKeptLiterals {
+			spareStatements.Put(spare)
+		} else {
+			usualStatements.Put(spare)
 		}
-		*s = Statement{}
 	}
+	s.Text, s.Shape, s.Literals, s.tokens, s.lender = "", nil, nil, nil, nil
 }
 
-// spareStatements holds slices that are too large for a session to keep. A gateway's INSERT needs them every time.
-var spareStatements sync.Pool
+var (
+	usualStatements = sync.Pool{New: func() any { return new(Statement) }}
+	// spareStatements holds slices that are larger than usual. A gateway's INSERT needs them every time.
+	spareStatements sync.Pool
+)
 
 // addLiteral borrows larger slices once the statement has outgrown the usual ones. Past those, it
 // makes room for what the unscanned bytes are likely to hold, so that a long list is not copied again and again.

@@ -49,7 +49,9 @@ type Monitor struct {
 	current tally
 	recent  Recent
 	totals  map[Source]*Total
-	slow    slowLog
+	// lastTotals has some of those, by the lengths of their shapes.
+	lastTotals [256]*Total
+	slow       slowLog
 }
 
 // tally is the window in progress.

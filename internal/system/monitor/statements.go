@@ -63,7 +63,12 @@ func (t *Total) Add(other *Total) {
 	}
 }
 
-func (m *Monitor) addToTotalLocked(s *Statement) {
+// totalLocked looks first where the last shape of that length was, as hashing a shape takes longer than all else here.
+func (m *Monitor) totalLocked(s *Statement) *Total {
+	last := &m.lastTotals[len(s.Shape)%len(m.lastTotals)]
+	if *last != nil && (*last).Source == s.Source {
+		return *last
+	}
 	t := m.totals[s.Source]
 	if t == nil {
 		if len(m.totals) >= maxTotals {
@@ -71,16 +76,22 @@ func (m *Monitor) addToTotalLocked(s *Statement) {
 			for _, least := range all[:maxTotals/10] {
 				delete(m.totals, least.Source)
 			}
+			clear(m.lastTotals[:])
 		}
 		t = &Total{Source: s.Source}
 		m.totals[s.Source] = t
 	}
+	*last = t
+	return t
+}
+
+func (m *Monitor) addToTotalLocked(s *Statement) {
 	millis := s.Elapsed.Seconds() * 1000
 	run := Total{Calls: 1, Rows: s.Rows, Time: s.Elapsed, Min: s.Elapsed, Max: s.Elapsed, Squares: millis * millis, Waits: s.Times}
 	if s.Err != nil {
 		run.Errors = 1
 	}
-	t.Add(&run)
+	m.totalLocked(s).Add(&run)
 }
 
 // Totals returns up to limit of them, costliest first.
@@ -99,6 +110,7 @@ func (m *Monitor) ResetTotals() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	clear(m.totals)
+	clear(m.lastTotals[:])
 }
 
 // slowLog keeps the newest slow runs. Their Age holds the Monitor's uptime at their end.

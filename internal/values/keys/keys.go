@@ -47,12 +47,27 @@ func AppendDevice[Name string | []byte](dst []byte, plant, line, device Name) []
 
 // Prefix returns the span of the devices whose leading names are the given
 // ones: none for the fleet, a plant, a plant and line, or all three.
-func Prefix(names ...string) Span {
-	if len(names) == 0 {
-		return Span{FirstDevice, Max}
+func Prefix(names ...string) Span { return Within(names, "", "", false) }
+
+// Within returns the part of a Prefix whose next name is at least low, and below high if it is bounded.
+func Within(names []string, low, high string, bounded bool) Span {
+	text := append(make([]byte, 0, 128), FirstDevice...)
+	for _, name := range names {
+		text = append(append(text, name...), terminator...)
 	}
-	stem := FirstDevice + Key(strings.Join(names, terminator))
-	return Span{stem + terminator, stem + "\x01"}
+	stem := len(text)
+	text = append(text, low...)
+	start := len(text)
+	switch {
+	case bounded:
+		text = append(append(text, text[:stem]...), high...)
+	case len(names) == 0:
+		text = append(text, Max...)
+	default:
+		text = append(append(text, text[:stem-len(terminator)]...), 1)
+	}
+	both := Key(text)
+	return Span{both[:start], both[start:]}
 }
 
 // Names returns the names in k. Those that a boundary lacks are empty.

@@ -2,9 +2,9 @@ package types
 
 import "time"
 
-// parseISO is a short way through scanDateTime for the timestamps that programs write, such as
+// ParseISO is a short way through scanDateTime for the timestamps that programs write, such as
 // 2024-03-13T10:00:00.25Z or 2024-03-13 10:00:00+01. It reports false for any other text, right or wrong.
-func parseISO(t Type, text string, zone *Zone) (micros int64, ok bool) {
+func ParseISO(t Type, text string, zone *Zone) (micros int64, ok bool) {
 	const length = len("2024-03-13T10:00:00")
 	if len(text) < length || text[4] != '-' || text[7] != '-' || text[10] != 'T' && text[10] != ' ' || text[13] != ':' || text[16] != ':' {
 		return 0, false

@@ -19,7 +19,7 @@ func TestTheShortWayForISOTimestampsAgreesWithTheLongOne(t *testing.T) {
 			text[random.IntN(len(text))] = others[random.IntN(len(others))]
 		}
 		for _, of := range [...]Type{Timestamp, Timestamptz, Date, Time} {
-			if got, ok := parseISO(of, string(text), zone); ok {
+			if got, ok := ParseISO(of, string(text), zone); ok {
 				if want, err := scanDateTime(of, string(text), zone); err != nil || got != want {
 					t.Fatalf("%s as %s is %d, and not %d with %v", text, of, got, want, err)
 				}

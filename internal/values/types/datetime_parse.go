@@ -39,7 +39,7 @@ const maxWrittenOffset = 16 * Hour
 var uncommonDate = regexp.MustCompile(`^\s*([Jj]\d|\d{4}[-./ ]\d{3}\b)|(?i)\b(dst|allballs)\b`)
 
 func parseDateTime(t Type, input string, zone *Zone) (int64, error) {
-	if micros, ok := parseISO(t, input, zone); ok {
+	if micros, ok := ParseISO(t, input, zone); ok {
 		return micros, nil
 	}
 	return scanDateTime(t, input, zone)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sort"
 	"strings"
 
 	"shoal/internal/system/cpu"
@@ -49,29 +50,35 @@ func (o Order) Sorted(columns []*types.Vector, rows []int32, wanted int, yield f
 	// Inserting into a short list takes one comparison for most rows.
 	const shortList = 32
 	pace := Pace{Yield: yield}
-	if wanted > shortList || wanted >= len(rows) || len(o) == 0 {
+	if wanted = min(wanted, len(rows)); wanted > shortList || wanted == 0 || len(o) == 0 || columns[0].Kind != types.KindFloat && wanted == len(rows) {
 		o.sort(withCoefficients(columns, len(rows)), rows, &pace)
-		return rows[:min(wanted, len(rows))], pace.Err
+		return rows[:wanted], pace.Err
 	}
-	compare := func(i, j int32) int { return cmp.Or(o.Compare(columns, int(i), columns, int(j)), int(i-j)) }
-	best, floats, sign := rows[:wanted], columns[0].Floats, 1.0
-	if len(columns[0].Nulls) > 0 {
+	floats, sign := columns[0].Floats, 1.0
+	if slices.Contains(columns[0].Nulls, true) {
 		floats = nil
 	} else if o[0].Descending {
 		sign = -1
 	}
-	slices.SortFunc(best, compare)
-	for _, row := range rows[wanted:] {
-		if len(floats) > 0 && sign*floats[row] > sign*floats[best[wanted-1]] {
+	// A row's number is above those of all that it is compared with. Floats that differ settle it without a call.
+	precedes := func(row, other int32) bool {
+		if len(floats) > 0 {
+			if gap := sign * (floats[row] - floats[other]); gap < 0 || gap > 0 {
+				return gap < 0
+			}
+		}
+		return pace.Step() && o.Compare(columns, int(row), columns, int(other)) < 0
+	}
+	for n, row := range rows {
+		if n > 0 && !precedes(row, rows[min(n, wanted)-1]) {
 			continue
 		}
-		if pace.Step() && compare(row, best[wanted-1]) < 0 {
-			position, _ := slices.BinarySearchFunc(best, row, compare)
-			copy(best[position+1:], best[position:])
-			best[position] = row
-		}
+		last := min(n, wanted-1)
+		at := sort.Search(last, func(i int) bool { return precedes(row, rows[i]) })
+		copy(rows[at+1:last+1], rows[at:last])
+		rows[at] = row
 	}
-	return best, pace.Err
+	return rows[:wanted], pace.Err
 }
 
 // withCoefficients replaces a first column of short numerics of one scale with integers, if enough of it is to be sorted.
