@@ -49,6 +49,7 @@ func (x *execution) answer(p *program) (err error) {
 		return err
 	}
 	defer x.holdForCalls(p)()
+	env.Shares = x.held == nil && x.session.transaction.snapshot.Catalog == nil
 	sink, ok := x.sink.(LimitedSink)
 	if env.InParts = ok && sink.HasLimit(); !env.InParts {
 		if vectors, ok := x.sink.(VectorSink); ok && vectors.TakesVectors() {

@@ -55,6 +55,8 @@ type Env struct {
 	KeepsTurn bool
 	// InParts says that the rows are fetched in parts, so that those after some part may never be wanted.
 	InParts bool
+	// Shares says that the snapshot has just been taken, so that an equal read of it need not be made again. An older one may have been lost.
+	Shares bool
 	// Freezes says that the query is the freezer's own, which reads frozen parts even where some are missing.
 	Freezes   bool
 	Functions *builtin.Env

@@ -195,7 +195,7 @@ func (g *gather) run(next sink) (err error) {
 	}
 	g.next, read.Frozen = next, g.frozenBuckets()
 	small := len(read.Frozen) == 0 && g.own.suits()
-	if small && g.own.repeats(read) {
+	if small && g.x.env.Shares && g.own.repeats(read) {
 		return g.own.pushRows()
 	}
 	if g.own.last.stamp = 0; small {

@@ -1,10 +1,12 @@
 package exec_test
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"testing"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/sqltest"
 )
 
@@ -21,13 +23,18 @@ func TestOnlyTheVerySameQuestionSharesARead(t *testing.T) {
 	reads := 0
 	c.BeforeRead = func() error { reads++; return nil }
 	const query = "SELECT max(value), max(ts)::date FROM readings WHERE plant = 'p' AND line = 'l' AND device = '%s' AND value < %d"
+	// The statements of a batch have one snapshot.
+	snapshot, _ := c.Snapshot(t.Context())
+	run := func(text string) string {
+		s.Received(func(context.Context) (backend.Snapshot, error) { return snapshot, nil })
+		return s.Must(text).String()
+	}
 	ask := func(device string, below int, want string) {
 		t.Helper()
-		if got := s.Must(fmt.Sprintf(query, device, below)).String(); got != want {
+		if got := run(fmt.Sprintf(query, device, below)); got != want {
 			t.Fatalf("%s below %d: got %s, want %s", device, below, got, want)
 		}
 	}
-	s.Must("BEGIN ISOLATION LEVEL REPEATABLE READ")
 	const rounds = 40
 	for range rounds {
 		ask("a", 9, "4|2024-03-01")
@@ -40,18 +47,20 @@ func TestOnlyTheVerySameQuestionSharesARead(t *testing.T) {
 		ask("a", 9, "4|2024-03-01")
 		ask("bb", 9, "5|2024-03-01")
 		ask("bb", 5, "4|2024-03-01")
-		s.Must("SET LOCAL TIME ZONE 'Asia/Tokyo'")
+		s.Must("SET TIME ZONE 'Asia/Tokyo'")
 		ask("bb", 5, "4|2024-03-02")
-		s.Must("SET LOCAL TIME ZONE 'UTC'")
-		draws[s.Must("SELECT sum(value * random()) FROM readings WHERE plant = 'p' AND line = 'l' AND device = 'a'").String()] = true
+		s.Must("SET TIME ZONE 'UTC'")
+		draws[run("SELECT sum(value * random()) FROM readings WHERE plant = 'p' AND line = 'l' AND device = 'a'")] = true
 	}
 	if len(draws) != rounds {
 		t.Errorf("%d runs of random() gave %d results", rounds, len(draws))
 	}
 	ask("a", 9, "4|2024-03-01")
-	s.Must("INSERT INTO readings VALUES ('p', 'l', 'a', 's', '2024-03-05', 7)")
+	s.Must("BEGIN; INSERT INTO readings VALUES ('p', 'l', 'a', 's', '2024-03-05', 7)")
 	ask("a", 9, "7|2024-03-05")
 	s.Must("COMMIT")
+	later, _ := c.Snapshot(t.Context())
+	snapshot.Stamp = later.Stamp
 	ask("a", 9, "7|2024-03-05")
 }
 
