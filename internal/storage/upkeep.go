@@ -15,7 +15,7 @@ func (s *Store) transfer(urgent bool) *cpu.Task {
 	if urgent {
 		return s.options.CPU.Start(context.Background(), "")
 	}
-	return s.options.CPU.Transfer(context.Background())
+	return s.options.CPU.Background(context.Background())
 }
 
 // yield is for a task that nothing cancels.

@@ -124,7 +124,7 @@ func (rp *repairer) fetchPaced(ctx context.Context, t Transfer, pace func(bytes 
 	if held, found := folder.Find(t.File.ID); found && !held.Damaged && held.File == t.File {
 		return nil
 	}
-	task := rp.config.CPU.Transfer(ctx)
+	task := rp.config.CPU.Background(ctx)
 	defer task.Pause()
 	sources := segment.Sources{holders{ctx, rp.config.Transport, rp.sourcesOf(t), hedge, patience, nil}, folder}
 	return folder.Fetch(t.File, sources, func(bytes int) error {

@@ -73,6 +73,7 @@ type Controller struct {
 	cores     int
 	scheduler sched.Scheduler
 	cpu       *cpu.Scheduler
+	allowance *cpu.Allowance
 
 	// underWay[k] <= mostAtOnce[k], but for those that have resumed, and begun work.
 	underWay [Scan]atomic.Int64
@@ -88,8 +89,8 @@ type Controller struct {
 	refusedAt atomic.Int64
 	// refusals has the times at which this node's clients are told of theirs.
 	refusals timetable
-	// reads counts all that have asked, and shedCount all work that was refused.
-	reads, shedCount atomic.Uint64
+	// shedCount counts all work that was refused.
+	shedCount atomic.Uint64
 }
 
 // New returns the Controller of a node that may use so many cores. Its tasks wait in tasks, which is made on scheduler if it is nil.
@@ -97,7 +98,7 @@ func New(node topology.NodeID, cores int, scheduler sched.Scheduler, tasks *cpu.
 	if tasks == nil {
 		tasks = cpu.New(cores, scheduler)
 	}
-	c := &Controller{node: node, cores: cores, scheduler: scheduler, cpu: tasks, cheap: newReadQueue(cores), moderate: newReadQueue(cores)}
+	c := &Controller{node: node, cores: cores, scheduler: scheduler, cpu: tasks, allowance: tasks.Allowance(), cheap: newReadQueue(cores), moderate: newReadQueue(cores)}
 	c.liveQueue.kind, c.backlogQueue.kind, c.backfillQueue.kind = liveReadings, backlogReadings, backfillReadings
 	return c
 }
@@ -116,7 +117,7 @@ func (c *Controller) Admit(t *Ticket, w Work) error {
 		return nil
 	case w.Kind != Scan:
 		if w.Kind == Read {
-			c.reads.Add(1)
+			c.allowance.NoteRead()
 		}
 		if w.Cost > 0 && !c.hasRoomForCostly(w) {
 			return c.shedCostly()
@@ -136,7 +137,10 @@ func (c *Controller) Admit(t *Ticket, w Work) error {
 			inside.join(t.user)
 		}
 	default:
-		inside = c.readQueueFor(w.Cost)
+		// The node's own scans, such as those of a write, have no user.
+		if inside = c.readQueueFor(w.Cost); w.User != "" {
+			c.allowance.NoteRead()
+		}
 		if err := c.enter(inside, w); err != nil {
 			return err
 		}

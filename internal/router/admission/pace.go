@@ -40,9 +40,6 @@ type pace struct {
 	countedAt time.Duration
 	// next is when those that have been let in would all have been at their pace.
 	next time.Duration
-	// reads is the node's count of them, which was last seen to rise at readAt.
-	reads  uint64
-	readAt time.Duration
 }
 
 type pacedRequest struct {
@@ -55,7 +52,7 @@ func (c *Controller) awaitPace(ctx context.Context, readings int) error {
 	p, began := &c.livePace, c.now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	longest := p.reserveLocked(began, readings, c.cores, c.reads.Load())
+	longest := p.reserveLocked(began, readings, c.cores, c.allowance.LiveShare())
 	if longest <= 0 || readings <= fewReadings || p.unlogged < c.burstRoom() {
 		p.unlogged += readings
 		return nil
@@ -70,6 +67,13 @@ func (c *Controller) awaitPace(ctx context.Context, readings int) error {
 		p.waiting, p.unlogged = slices.Delete(p.waiting, i, i+1), p.unlogged+readings
 	}
 	return ctx.Err()
+}
+
+// isFull reports whether live readings come so much faster than their pace that it no longer holds them back.
+func (p *pace) isFull(now time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.next >= now+longestPace*9/10
 }
 
 func (c *Controller) burstRoom() int { return burstReadings * c.cores }
@@ -87,16 +91,14 @@ func (c *Controller) logged(readings int) {
 }
 
 // reserveLocked returns how long some readings wait at most.
-func (p *pace) reserveLocked(now time.Duration, readings, cores int, reads uint64) time.Duration {
+func (p *pace) reserveLocked(now time.Duration, readings, cores int, share float64) time.Duration {
 	p.recent = p.recent*math.Exp(-float64(max(now-p.countedAt, 0))/float64(meanWindow)) + float64(readings)
 	p.countedAt = now
-	if reads != p.reads {
-		p.reads, p.readAt = reads, now
-	}
-	if p.reads == 0 || now-p.readAt > meanWindow {
+	if share == 1 {
 		return 0
 	}
-	rate, start := max(burstRatio*p.recent/meanWindow.Seconds(), float64(leastBurstRate*cores)), min(max(p.next, now-burstCredit), now+longestPace)
+	rate := min(max(burstRatio*p.recent/meanWindow.Seconds(), float64(leastBurstRate*cores)), share*liveRate*float64(cores))
+	start := min(max(p.next, now-burstCredit), now+longestPace)
 	p.next = start + time.Duration(float64(readings)/rate*float64(time.Second))
 	return start - now
 }

@@ -18,29 +18,25 @@ const (
 	backlogAge = 15 * time.Second
 	// An older one lets fresher ones pass for giveWayPerDoubling longer with each doubling of its age, up to half of its patience.
 	giveWayPerDoubling, mostGiveWay = 4 * time.Second, deadline.BulkLimit / 2
-	// smallReadings is the size up to which live requests pass no write queue, and are only paced.
-	smallReadings = 2_000
-	// A write queue lets in wideReadings for each core at once. That for backlogs lets in narrowReadings
-	// while the node answers queries.
+	// smallReadings is the size up to which live requests pass no write queue, and are only paced. In a flood it is floodReadings.
+	smallReadings, floodReadings = 2_000, 500
+	// A write queue lets in wideReadings for each core at once. Beside queries, all but the live one let in narrowReadings.
 	wideReadings, narrowReadings = 32_000, 3_000
+	// The live one then lets in liveRate readings a second for each core of the allowance, which is never under 100,000 for each of the node's.
+	liveRate = 1_600_000
 	// After a lull, it starts with the room of one core, and gains another's every openInterval. Otherwise all the gateways
 	// of a plant would enter at once, before the node has woken threads for them, and their ranges know what they cost.
 	lull, openInterval = 5 * time.Second, 50 * time.Millisecond
-	// A backlog's place then stays empty for up to mostRest times as long as it was taken. It is that
-	// long from busyReads a second on each core.
-	mostRest, busyReads = 7, 100
-	// The rest is never over restPerReading for each that the write queue has room for, so a backlog ends on a busy cluster too.
-	restPerReading = 10 * time.Microsecond
-	// From easeFrom to easeUntil of queueing, the rest falls to leastRest times. Senders whose readings
+	// A backlog's place then stays empty until the allowance has paid readingCost for each reading, which includes applying it on all voters.
+	readingCost = 2500 * time.Nanosecond
+	// From easeFrom to easeUntil of queueing, that falls to a part in mostEase. Senders whose readings
 	// are always late, as when they flush once a minute, would otherwise fall further and further behind.
-	easeFrom, easeUntil, leastRest = 15 * time.Second, 45 * time.Second, 1
+	easeFrom, easeUntil, mostEase = 15 * time.Second, 45 * time.Second, 4
 	// A pass lasts leaseTime, and leasePerReading more for each. So a slow sender, or a range
 	// that does not answer, holds up others only briefly.
 	leaseTime, leasePerReading = 250 * time.Millisecond, 2 * time.Microsecond
 	// watchInterval is how often a request that queues looks after its ranges.
 	watchInterval = 200 * time.Millisecond
-	// readRateInterval is how often the rate of reads is measured.
-	readRateInterval = 250 * time.Millisecond
 )
 
 // writeQueue bounds the readings that are between their decoding and their ranges' logs. Requests wait
@@ -55,6 +51,8 @@ type writeQueue struct {
 	inside   []*Pass
 	readings int
 	nextEnd  time.Duration
+	// nextAt is when the live readings that were let in would all have been at their rate.
+	nextAt time.Duration
 	// waiting is in the order of due. The first one watches the time.
 	waiting []*Pass
 
@@ -64,11 +62,6 @@ type writeQueue struct {
 
 	// openedAt is when the last lull ended, and usedAt when a request last came or waited.
 	openedAt, usedAt time.Duration
-
-	// readRate is for each core, from when the node had begun readsThen reads until measuredAt.
-	readRate   float64
-	readsThen  uint64
-	measuredAt time.Duration
 }
 
 // Pass is a request's place inside a write queue. The methods of a nil Pass do nothing.
@@ -80,7 +73,8 @@ type Pass struct {
 	// due orders the queue.
 	arrived, due time.Duration
 	signal       sched.Signal
-	// left, paced, queued and heldUp belong to the request's goroutine.
+	// These belong to the request's goroutine. extra is how many more readings it has than it was admitted for.
+	extra          int
 	left, paced    bool
 	queued, heldUp time.Duration
 
@@ -105,18 +99,19 @@ func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Durat
 	if IsBacklog(readings, age) {
 		return c.awaitQueue(ctx, &c.backlogQueue, readings, age, watch)
 	}
-	var pass *Pass
-	err := c.awaitPace(ctx, readings)
-	if err == nil && readings > smallReadings {
-		pass, err = c.awaitQueue(ctx, &c.liveQueue, readings, 0, watch)
-	} else {
-		pass = &Pass{controller: c, readings: readings}
+	pass := &Pass{controller: c, readings: readings}
+	var err error
+	if readings > smallReadings || readings > floodReadings && c.livePace.isFull(c.now()) {
+		if pass, err = c.awaitQueue(ctx, &c.liveQueue, readings, 0, watch); err != nil {
+			return nil, err
+		}
 	}
-	if err != nil {
-		c.logged(readings)
+	// The pace comes second, or small requests would wait in it for all the large ones that queue.
+	pass.paced = true
+	if err = c.awaitPace(ctx, readings); err != nil {
+		pass.Leave()
 		return nil, err
 	}
-	pass.paced = true
 	return pass, nil
 }
 
@@ -163,7 +158,9 @@ func (c *Controller) awaitQueue(ctx context.Context, d *writeQueue, readings int
 		}
 		wake := min(giveUp, nextWatch)
 		if d.waiting[0] == p {
-			wake = min(wake, d.nextEnd)
+			if wake = min(wake, d.nextEnd); d.nextAt > now {
+				wake = min(wake, d.nextAt)
+			}
 		}
 		d.unlocked(func() { p.signal.Wait(ctx, wake-now) })
 	}
@@ -226,6 +223,16 @@ func (p *Pass) HeldUp() time.Duration { return p.heldUp }
 // Valid reports whether the request is still inside.
 func (p *Pass) Valid() bool { return p != nil && !p.left }
 
+// Recount tells a pass that was taken on a guess how many readings it is used for.
+func (p *Pass) Recount(readings int) {
+	if p.extra = readings - p.readings; p.queue != nil && p.queue.kind == liveReadings {
+		p.queue.mutex.Lock()
+		defer p.queue.mutex.Unlock()
+		p.queue.nextAt += p.controller.liveTime(p.extra, p.controller.allowance.LiveShare())
+		p.queue.wakeFirstLocked()
+	}
+}
+
 // Leave ends the pass. Only the first call counts.
 func (p *Pass) Leave() {
 	if !p.Valid() {
@@ -243,11 +250,8 @@ func (p *Pass) Leave() {
 	if p.position < 0 {
 		return
 	}
-	// A busy cluster takes longer over a request, so the rest grows just when queries need it to.
-	if rest := d.restLocked(); rest > 0 {
-		now := c.now()
-		longest := time.Duration(max(narrowReadings*c.cores, p.readings)) * restPerReading
-		p.ends = now + min(time.Duration(rest*float64(now-p.entered)), longest)
+	if rest := c.restLocked(d, p.readings+p.extra); rest > 0 {
+		p.ends = c.now() + rest
 		if p.ends < d.nextEnd {
 			d.nextEnd = p.ends
 			d.wakeFirstLocked()
@@ -258,13 +262,16 @@ func (p *Pass) Leave() {
 	c.admitLocked(d)
 }
 
-// restLocked returns how many times as long as it was taken a place stays empty.
-func (d *writeQueue) restLocked() float64 {
-	var eased float64
-	if d.kind == backlogReadings {
-		eased = float64(max(d.queueing-easeFrom, 0)) / float64(easeUntil-easeFrom)
+// restLocked charges some readings to the allowance, and returns how long their place stays empty.
+func (c *Controller) restLocked(d *writeQueue, readings int) time.Duration {
+	if d.kind == liveReadings {
+		return 0
 	}
-	return (mostRest - (mostRest-leastRest)*eased) * min(d.readRate/busyReads, 1)
+	cost := float64(time.Duration(readings) * readingCost)
+	if d.kind == backlogReadings {
+		cost /= 1 + (mostEase-1)*float64(max(d.queueing-easeFrom, 0))/float64(easeUntil-easeFrom)
+	}
+	return c.allowance.Spend(time.Duration(cost))
 }
 
 func (d *writeQueue) noteQueueLocked(now time.Duration) {
@@ -285,12 +292,18 @@ func (c *Controller) admitLocked(d *writeQueue) {
 	}
 	d.usedAt = now
 	room := wideReadings * c.cores
-	if d != &c.liveQueue && c.measureReadsLocked(d, now) > 0 {
+	share := c.allowance.LiveShare()
+	if share == 1 {
+		d.nextAt = 0
+	} else if d.kind != liveReadings {
 		room = narrowReadings * min(c.cores, 1+int((now-d.openedAt)/openInterval))
 	}
 	for _, p := range d.waiting {
-		if len(d.inside) > 0 && d.readings+p.readings > room {
+		if len(d.inside) > 0 && d.readings+p.readings > room || now < d.nextAt {
 			break
+		}
+		if share < 1 && d.kind == liveReadings {
+			d.nextAt = max(d.nextAt, now-burstCredit) + c.liveTime(p.readings, share)
 		}
 		p.admitted, p.position, p.entered = true, len(d.inside), now
 		p.ends = now + leaseTime + time.Duration(p.readings)*leasePerReading
@@ -308,13 +321,9 @@ func (c *Controller) admitLocked(d *writeQueue) {
 	d.noteQueueLocked(now)
 }
 
-func (c *Controller) measureReadsLocked(d *writeQueue, now time.Duration) float64 {
-	if now-d.measuredAt >= readRateInterval {
-		reads := c.reads.Load()
-		d.readRate = float64(reads-d.readsThen) / (now - d.measuredAt).Seconds() / float64(c.cores)
-		d.readsThen, d.measuredAt = reads, now
-	}
-	return d.readRate
+// liveTime returns how long so many live readings take at their rate.
+func (c *Controller) liveTime(readings int, share float64) time.Duration {
+	return time.Duration(float64(readings) / (share * liveRate * float64(c.cores)) * float64(time.Second))
 }
 
 func (d *writeQueue) expireLocked(now time.Duration) {

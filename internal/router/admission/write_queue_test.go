@@ -72,7 +72,7 @@ func TestABacklogThatDoesNotEndIsHeldBackLess(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		later, _ := flood(t, c, wideReadings/4, time.Minute)
-		if perSecond[14] > 14 || perSecond[49] < 49 || later > 14 {
+		if perSecond[14] > 4 || perSecond[49] < 12 || later > 4 {
 			t.Errorf("requests in each second: %v; and after a pause, %d", perSecond, later)
 		}
 	})
@@ -109,13 +109,14 @@ func TestABackfillGivesWayHoweverLongItLasts(t *testing.T) {
 			time.Sleep(work)
 			pass.Leave()
 		}
-		if took := time.Since(began); took < batches*mostRest*work {
+		if took := time.Since(began); took < batches*7*work {
 			t.Errorf("it took only %v", took)
 		}
 	})
 }
 
-func TestOnlyBacklogsGiveWayToQueries(t *testing.T) {
+// No probe has raised the allowance, so a backlog gets 25,000 readings a second beside queries. Live ones get 800,000.
+func TestBacklogsAndFloodsGiveWayToQueries(t *testing.T) {
 	for name, test := range map[string]struct {
 		readings          int
 		age               time.Duration
@@ -123,9 +124,10 @@ func TestOnlyBacklogsGiveWayToQueries(t *testing.T) {
 		admitted, atATime int64
 	}{
 		"a backlog alone":          {wideReadings / 4, time.Minute, false, 400, 4},
-		"a backlog beside queries": {wideReadings / 4, time.Minute, true, 13, 1},
-		"small pieces of one":      {narrowReadings / 10, time.Minute, true, 250, 10},
-		"large live requests":      {wideReadings / 4, time.Second, true, 400, 4},
+		"a backlog beside queries": {wideReadings / 4, time.Minute, true, 3, 1},
+		"small pieces of one":      {narrowReadings / 10, time.Minute, true, 83, 10},
+		"large live requests":      {wideReadings / 4, time.Second, false, 400, 4},
+		"those beside queries":     {wideReadings / 4, time.Second, true, 100, 1},
 		"small live requests":      {smallReadings, time.Second, false, 10_000, 100},
 		"tiny ones, however old":   {fewReadings, time.Hour, true, 10_000, 100},
 		"tiny ones beside queries": {fewReadings, time.Second, true, 10_000, 100},
@@ -187,9 +189,42 @@ func TestASenderThatIsALittleLateDoesNotWaitBehindLongBacklogs(t *testing.T) {
 		backlogs.Go(func() { flood(t, c, wideReadings/4, 3*time.Minute) })
 		time.Sleep(500 * time.Millisecond)
 		pass, err := c.AwaitPass(t.Context(), smallReadings, backlogAge+5*time.Second, nil)
-		if err != nil || pass.Queued() > 100*time.Millisecond {
+		if err != nil || pass.Queued() > 16*wideReadings/4*readingCost+10*time.Millisecond {
 			t.Fatalf("it got %v, or waited for more than one request", err)
 		}
 		pass.Leave()
+	})
+}
+
+func TestAFloodOfSmallPostsKeepsToTheAllowanceAndLetsSmallerOnesPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(1, 1, sched.New(), nil)
+		defer keepQuerying(c)()
+		ctx, cancel := context.WithCancel(t.Context())
+		var saved atomic.Int64
+		var senders sync.WaitGroup
+		defer senders.Wait()
+		defer cancel()
+		post := func(readings int) {
+			if pass, err := c.AwaitPass(ctx, readings, 0, nil); err == nil {
+				time.Sleep(time.Millisecond)
+				saved.Add(int64(readings))
+				pass.Leave()
+			}
+		}
+		for range 200 {
+			senders.Go(func() {
+				for ctx.Err() == nil {
+					post(smallReadings)
+				}
+			})
+		}
+		time.Sleep(2 * time.Second)
+		saved.Store(0)
+		time.Sleep(2 * time.Second)
+		rate, began := float64(saved.Load())/2, time.Now()
+		if post(floodReadings); rate < liveRate*0.45 || rate > liveRate*0.6 || time.Since(began) > 10*time.Millisecond {
+			t.Errorf("the flood got %.0f readings a second, and another post took %v", rate, time.Since(began))
+		}
 	})
 }

@@ -74,6 +74,7 @@ func (s *readingStream) awaitPass(ctx context.Context, readings []backend.Readin
 		return w.admission.AwaitBackfillPass(ctx, len(readings), watch)
 	}
 	if own, _ := s.options.Turn.Pass.(*admission.Pass); own.Valid() {
+		own.Recount(len(readings))
 		return own, nil
 	}
 	newest := backend.NewestTime(readings[0].Time, readings)

@@ -2,26 +2,30 @@ package httpapi
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/sql/spool"
+	"shoal/internal/system/cpu"
 )
 
-// maxAsideBytes bounds the text that a node's queueing posts keep on disk.
-const maxAsideBytes = 512 << 20
+// maxAsideBytes bounds the text that a node's queueing posts keep on disk. It is read in steps of asideBytes.
+const maxAsideBytes, asideBytes = 512 << 20, 32 << 10
 
-// awaitTurn waits until the node has room for a long post. One that has to queue is read into a temporary
+// awaitTurn waits until the node has room for a post of about some length. One that has to queue is read into a temporary
 // file, since any of its lines may be for a range without a majority, and it must then be refused in time.
-func (a *api) awaitTurn(ctx context.Context, p *post, readings int) *statusError {
+func (a *api) awaitTurn(ctx context.Context, p *post, length int64) *statusError {
+	// A longer post takes a further turn for each piece.
+	const mostReadings = 100_000
 	rules := p.Rules
 	rules.Now = a.Schema.Now()
 	sample, newest := p.head.decoder.FirstLines(p.head.text, rules)
+	readings := int(min(length*int64(max(len(sample), 1))/lineproto.FirstBytes, mostReadings))
 	age := time.UnixMicro(rules.Now).Sub(time.UnixMicro(newest))
 	ctx, began := p.Timed(ctx), time.Now()
 	turn, err := spool.AwaitBriefly(ctx, func(ctx context.Context) (backend.Turn, error) {
@@ -59,30 +63,40 @@ type aside struct {
 func (a *api) setAside(p *post, rules lineproto.Rules, newest int64) ([]backend.Reading, int64, *statusError) {
 	b, devices := &p.body, spool.NewSample()
 	defer p.task.Pause()
-	window := bytes.Clone(p.head.text)
-	// note takes the whole lines out of the window. One that fills it is given up.
-	note := func(ended bool) {
-		whole := bytes.LastIndexByte(window, '\n') + 1
+	var skimmer lineproto.Skimmer
+	// note looks at the whole lines of a text, and returns the rest. A line that is as long as a head is given up.
+	note := func(text []byte, ended bool) []byte {
+		whole := bytes.LastIndexByte(text, '\n') + 1
 		if ended {
-			whole = len(window)
+			whole = len(text)
 		}
 		_ = p.task.Enter() // If the sender has gone, the next read fails.
-		readings := p.head.decoder.Decode(window[:whole], rules).Readings
+		readings := p.head.decoder.Decode(skimmer.Skim(text[:whole]), rules).Readings
 		devices.Add(readings)
 		newest = backend.NewestTime(newest, readings)
 		p.task.Pause()
-		window = window[:copy(window, window[cmp.Or(whole, len(window)):])]
+		if len(text)-whole >= headBytes {
+			return nil
+		}
+		return text[whole:]
 	}
-	note(false)
+	// Such posts come in crowds, which must not take the turns of cheap queries.
+	p.task.Expect(cpu.CostlyWork)
+	isWhole := len(p.head.text) < headBytes
+	rest := note(p.head.text, isWhole)
+	if isWhole {
+		return devices.Readings(), newest, nil
+	}
 	file, err := a.Spools.Create()
 	if err != nil {
 		return devices.Readings(), newest, nil
 	}
 	b.aside.file = file
-	var unwritten []byte
+	var window, written, unwritten []byte
 	for ended := false; !ended && unwritten == nil && a.asideBytes.Load() < maxAsideBytes && a.Spools.HasRoom(); {
-		start := len(window)
-		window = window[:headBytes]
+		start := len(rest)
+		window = append(window[:0], rest...)
+		window = slices.Grow(window, asideBytes)[:start+asideBytes]
 		count, err := readFull(b.text, window[start:])
 		if window, ended = window[:start+count], errors.Is(err, io.EOF); err != nil && !ended {
 			return nil, 0, b.explain(err)
@@ -91,13 +105,14 @@ func (a *api) setAside(p *post, rules lineproto.Rules, newest int64) ([]backend.
 			return nil, 0, b.explain(b.tooLarge())
 		}
 		// A file may change what it is given.
-		if _, err := file.Write(bytes.Clone(window[start:])); err != nil {
+		written = append(written[:0], window[start:]...)
+		if _, err := file.Write(written); err != nil {
 			unwritten = bytes.Clone(window[start:])
 		} else {
 			b.aside.written += int64(count)
 			a.asideBytes.Add(int64(count))
 		}
-		note(ended)
+		rest = note(window, ended)
 	}
 	b.aside.text = io.MultiReader(io.NewSectionReader(file, 0, b.aside.written), bytes.NewReader(unwritten))
 	return devices.Readings(), newest, nil

@@ -25,6 +25,8 @@ import (
 const (
 	// headBytes is how much of a body is read before the node has room for it.
 	headBytes = 128 << 10
+	// unadmittedBytes is the largest body that is decoded before then.
+	unadmittedBytes = 32 << 10
 	// maxPooledBytes is the largest body whose buffers are kept for reuse.
 	maxPooledBytes = 4 << 20
 	// bodyTimeout bounds how long a slow sender can hold its share of memory, for each part of its body.
@@ -183,6 +185,12 @@ func (a *api) write(w http.ResponseWriter, r *http.Request, p *post) *statusErro
 	case failed != nil:
 		return failed
 	case ended:
+		if len(p.head.text) > unadmittedBytes {
+			if failed := a.awaitTurn(r.Context(), p, int64(len(p.head.text))); failed != nil {
+				return failed
+			}
+			defer p.Turn.Leave()
+		}
 		return a.save(r.Context(), p, &p.head.decoder, p.head.text)
 	}
 	return a.writeLarge(w, r, p)
@@ -217,7 +225,7 @@ func (p *post) checkDeadline(now topology.Stamp) *statusError {
 func (a *api) writeLarge(w http.ResponseWriter, r *http.Request, p *post) *statusError {
 	defer a.dropAside(&p.body)
 	ctx := r.Context()
-	if failed := a.awaitTurn(ctx, p, guessReadings(r)); failed != nil {
+	if failed := a.awaitTurn(ctx, p, guessLength(r)); failed != nil {
 		return failed
 	}
 	defer p.Turn.Leave()
@@ -234,16 +242,16 @@ func allowSending(w http.ResponseWriter) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // Fails only if the client has gone.
 }
 
-// guessReadings estimates the readings of a large body that has not been read, or of its first piece.
-func guessReadings(r *http.Request) int {
-	const lineBytes, gzipRatio, usual, most = 80, 10, 10_000, 100_000
+// guessLength estimates the text of a large body that has not been read.
+func guessLength(r *http.Request) int64 {
+	const gzipRatio, usual = 10, 1 << 20
 	switch {
 	case r.ContentLength < 0:
 		return usual
 	case r.Header.Get("Content-Encoding") != "":
-		return min(int(r.ContentLength)*gzipRatio/lineBytes, most)
+		return r.ContentLength * gzipRatio
 	}
-	return min(int(r.ContentLength)/lineBytes, most)
+	return r.ContentLength
 }
 
 // save writes the readings of some whole entries.

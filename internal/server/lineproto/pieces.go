@@ -173,11 +173,13 @@ func (d *Decoder) decodePiece(task *cpu.Task, body []byte, entries []lineEntry, 
 	return nil
 }
 
+// FirstBytes is how much of a body FirstLines looks at.
+const FirstBytes = 4 << 10
+
 // FirstLines returns the readings of the first lines of a body that may be cut short, and the newest
 // of their times, or the present if there are none. They are valid until the Decoder is next used.
 func (d *Decoder) FirstLines(head []byte, rules Rules) (readings []backend.Reading, newest int64) {
-	const sampleBytes = 4 << 10
-	head = head[:min(len(head), sampleBytes)]
+	head = head[:min(len(head), FirstBytes)]
 	readings = d.Decode(head[:bytes.LastIndexByte(head, '\n')+1], rules).Readings
 	if len(readings) == 0 {
 		return nil, rules.Now

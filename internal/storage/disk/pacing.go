@@ -37,7 +37,11 @@ func (f pacedFS) pace(file vfs.File, category vfs.DiskWriteCategory, err error) 
 	case category == reserve.Compaction && err != nil:
 		return nil, f.db.room.putOff(err)
 	case category == reserve.Compaction:
-		return &tricklingFile{File: pacedFile{file, f.db.options.CPU.Background(context.Background()), &f.db.room}}, nil
+		task := f.db.options.CPU.Background(context.Background())
+		if f.db.room.isDeep(maxDepth / 8) {
+			task.Hurry()
+		}
+		return &tricklingFile{File: pacedFile{file, task, &f.db.room}}, nil
 	case err != nil:
 		return nil, err
 	}

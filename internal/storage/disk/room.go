@@ -35,7 +35,7 @@ func (r *room) putOff(err error) error {
 	if !reserve.IsFull(err) {
 		return err
 	}
-	if db := r.db.Load(); db != nil && db.Metrics().Levels[0].Sublevels >= maxDepth/2 {
+	if r.isDeep(maxDepth / 2) {
 		return err
 	}
 	r.lacked.Store(new(time.Now()))
@@ -74,3 +74,9 @@ type logDeleter struct {
 }
 
 type archiving struct{ pebble.ArchiveCleaner }
+
+// isDeep reports whether so many tables lie on top of each other.
+func (r *room) isDeep(depth int32) bool {
+	db := r.db.Load()
+	return db != nil && db.Metrics().Levels[0].Sublevels >= depth
+}

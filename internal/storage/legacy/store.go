@@ -37,7 +37,7 @@ type Store struct {
 	Closing <-chan struct{}
 }
 
-func (s *Store) transfer() *cpu.Task { return s.Options.CPU.Transfer(context.Background()) }
+func (s *Store) transfer() *cpu.Task { return s.Options.CPU.Background(context.Background()) }
 
 func (s *Store) raiseExpired(j *writer.Job, times expiry.Times) {
 	s.Expired.Raise(times)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -111,11 +112,15 @@ func (w *Writer) QueuedBytes() int64 {
 	return int64(w.backlogBytes) + w.fillBytes
 }
 
-// pace yields, unless so much waits for the writer that the applier soon would.
+// pace yields, unless so much waits for the writer that the applier soon would. A long save does not rest while others wait.
 func (w *Writer) pace(task *cpu.Task) {
+	const longSave = 100 * time.Millisecond
 	w.mu.Lock()
-	pressed := w.backlogBytes > w.maxBacklog/4
+	pressed, awaited := w.backlogBytes > w.maxBacklog/4, len(w.queue) > 0 || w.stopped
 	w.mu.Unlock()
+	if awaited && task.Worked() >= longSave {
+		task.Hurry()
+	}
 	if pressed {
 		task.Pause()
 	} else {

@@ -6,30 +6,26 @@ import (
 )
 
 const (
-	// Background tasks together work for at least 1/floorRatio of the time that they waited, in turns
+	// Background tasks together work for at least 1/floorRatio of the time that they waited for a core, in turns
 	// of up to maxBackgroundTurn. So they go on even while work that is no Task fills the cores.
 	floorRatio        = 4
 	maxBackgroundTurn = 4 * time.Millisecond
-	// Transfers get at most 1/transferRatio of the cores until activeFor after a query. Their bytes cost
-	// several times as much again outside any task: in encryption, fresh pages and collections.
-	transferRatio = 16
-	activeFor     = time.Second
+	// A rest is put off until it is worth leastRest. It is at most mostRest times the task's work since its last, so that
+	// none starves, and at most maxHold, so that no peer gives up on it.
+	leastRest, mostRest = 2 * time.Millisecond, 15
+	// activeFor is how long after its last scan a user still counts as sharing the node.
+	activeFor = time.Second
 )
 
-// Background returns a paused task that takes what clients leave, and never less than a floor.
+// Background returns a paused task that keeps to the node's Allowance.
 func (s *Scheduler) Background(ctx context.Context) *Task {
 	t := s.Start(ctx, "")
 	t.tier = background
 	return t
 }
 
-// Transfer returns a background task that moves data between nodes. While the node answers queries,
-// its Enter also waits for a rest.
-func (s *Scheduler) Transfer(ctx context.Context) *Task {
-	t := s.Background(ctx)
-	t.rests = true
-	return t
-}
+// Hurry says that clients may soon wait for a background task. It still uses up the allowance, but no longer rests.
+func (t *Task) Hurry() { t.hurried = true }
 
 // backgroundTurn returns the length of a turn that starts now, after a wait since some moment.
 func (s *Scheduler) backgroundTurn(now, since time.Duration) time.Duration {
@@ -38,21 +34,23 @@ func (s *Scheduler) backgroundTurn(now, since time.Duration) time.Duration {
 	return min(max((now-max(since, s.upkeptAt))/floorRatio, turnLength), maxBackgroundTurn)
 }
 
-// owe makes all transfers rest for the work of one.
-func (s *Scheduler) owe(now, worked time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if now-s.scannedAt < activeFor {
-		s.restUntil = max(s.restUntil, now-worked) + min(worked, maxHold)*transferRatio/time.Duration(s.cores)
-	}
+// pay charges a background task's work so far to the allowance, and returns how long it should rest.
+func (t *Task) pay() time.Duration {
+	work := min(t.worked-t.paid, maxHold)
+	t.paid = t.worked
+	return t.scheduler.allowance.Spend(work)
 }
 
-// rest waits out what transfers owe, but never so long that their peers would give up.
-func (s *Scheduler) rest(ctx context.Context) {
-	s.mu.Lock()
-	left := s.restUntil - s.now()
-	s.mu.Unlock()
-	if left > 0 {
-		s.runtime.NewSignal().Wait(ctx, min(left, 2*maxHold))
+// rest gives up a background task's core until the allowance has room for it.
+func (t *Task) rest() {
+	rest := min(t.pay(), mostRest*max(t.worked-t.restedAt, turnLength), maxHold)
+	if rest < leastRest || t.hurried {
+		return
 	}
+	t.release()
+	if t.signal == nil {
+		t.signal = t.scheduler.runtime.NewSignal()
+	}
+	t.signal.Wait(t, rest)
+	t.since, t.restedAt = t.scheduler.now(), t.worked
 }

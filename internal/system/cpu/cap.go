@@ -88,8 +88,9 @@ func (s *Scheduler) restFor(t *Task, length time.Duration) {
 	s.runtime.Sleep(length)
 }
 
-// noteProbe adjusts the CPU cap.
+// noteProbe adjusts the CPU cap and the allowance.
 func (s *Scheduler) noteProbe(late, elapsed time.Duration) {
+	s.allowance.note(late, s.line.takeSlowest())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.cap.note(late, elapsed, float64(s.cores))

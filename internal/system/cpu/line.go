@@ -40,6 +40,8 @@ type Line struct {
 	begun         uint64
 	// longest is the most that have waited since the last call of demand.
 	longest int
+	// slowest is the longest that a job has waited since the last call of takeSlowest.
+	slowest time.Duration
 	// interval is a moving average of the time from one job's start to that of the next that was waiting.
 	interval, movedAt time.Duration
 	// pausedAt is when a runner last paused, or the line was empty. A new runner counts from then.
@@ -128,6 +130,13 @@ func (l *Line) demand() int {
 	longest := l.longest
 	l.longest = l.waiting
 	return min(longest/jobsPerThread, l.most)
+}
+
+func (l *Line) takeSlowest() (slowest time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	slowest, l.slowest = l.slowest, 0
+	return slowest
 }
 
 func (l *Line) limit() int {
@@ -247,6 +256,7 @@ func (l *Line) take(r *runner) (_ *Job, parks bool) {
 	}
 	job := l.nextLocked()
 	job.Waited, l.begun = now-job.added, l.begun+1
+	l.slowest = max(l.slowest, job.Waited)
 	return job, false
 }
 

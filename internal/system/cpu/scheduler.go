@@ -9,7 +9,7 @@
 //   - The tasks of one user and tier are a flow, and so are all background tasks. Flows that wait
 //     share the cores by their tiers' weights, so no flow starves, and a user gains nothing
 //     by running more tasks.
-//   - Costly and background tasks leave one core free, if there are several.
+//   - Costly and background tasks leave one core free, if there are several. Background ones also keep to the Allowance.
 //   - The costliest tasks, and crowds of all but cheap ones, wait while the collector marks. It then ends
 //     several times sooner, and the longer it runs, the longer it holds all cores at a stretch.
 //   - No answer depends on the order of turns.
@@ -97,6 +97,7 @@ type Scheduler struct {
 	costs     costTable
 	turnstile turnstile
 	line      Line
+	allowance Allowance
 	// resting counts the moderate tasks, known to be costly, that have a turn but wait for their CPU cap.
 	resting atomic.Int32
 
@@ -114,10 +115,8 @@ type Scheduler struct {
 	// unpolled is the work since the network was last looked at.
 	unpolled time.Duration
 	idledAt  time.Duration
-	// scannedAt is when a cheap task last entered, and upkeptAt when a background one last ended a turn.
-	scannedAt, upkeptAt time.Duration
-	// restUntil is when transfers have rested for the work that they did.
-	restUntil time.Duration
+	// upkeptAt is when a background task last ended a turn.
+	upkeptAt time.Duration
 	// reader is the user of the last scan, and sharedAt when that last changed.
 	reader   string
 	sharedAt time.Duration
@@ -131,7 +130,7 @@ func New(cores int, runtime Runtime) *Scheduler {
 	gauge, _ := runtime.(gauge)
 	return &Scheduler{
 		cores: cores, gauge: gauge, longCores: max(cores-1, 1), runtime: runtime, line: Line{cores: cores, most: cores, runtime: runtime},
-		scannedAt: -activeFor, sharedAt: -activeFor,
+		allowance: Allowance{cores: float64(cores), runtime: runtime, level: leastAllowed, liveLevel: mostAllowed, least: 1}, sharedAt: -activeFor,
 	}
 }
 
@@ -150,7 +149,7 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	s.leaveLocked(t, worked)
 	t.tier, t.indivisible = next, indivisible
 	if next == cheap && t.worked == 0 {
-		s.scannedAt, s.cap.scans = t.since, s.cap.scans+1
+		s.cap.scans++
 	}
 	if t.Reads && t.user != s.reader {
 		s.reader, s.sharedAt = t.user, t.since

@@ -224,31 +224,6 @@ func TestOneStallDoesNotMakeATaskCostly(t *testing.T) {
 	})
 }
 
-func TestTransfersRestOnlyWhileQueriesRun(t *testing.T) {
-	simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
-		s := New(2, newRuntime())
-		var moved atomic.Int64
-		for range 4 {
-			tasks.Go(func() {
-				for ctx.Err() == nil {
-					finish(s.Transfer(ctx), step)
-					moved.Add(int64(step))
-				}
-			})
-		}
-		time.Sleep(time.Second)
-		alone := time.Duration(moved.Swap(0))
-		for range 100 {
-			finish(s.Start(ctx, "grafana"), step)
-			time.Sleep(10*time.Millisecond - step)
-		}
-		const share = 2 * time.Second / transferRatio
-		if beside := time.Duration(moved.Load()); alone < 9*time.Second/10 || beside < share*9/10 || beside > share*11/10 {
-			t.Errorf("transfers worked for %v of a second alone, and for %v beside queries", alone, beside)
-		}
-	})
-}
-
 func TestPausesAreNotWork(t *testing.T) {
 	simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
 		task := New(1, newRuntime()).Start(ctx, "a")

@@ -42,9 +42,9 @@ type Task struct {
 	// which it last did.
 	turnStart, turnEnd time.Duration
 	active, hasTurn    bool
-	// rests is set for a transfer, and owed is its work up to its last Pause.
-	rests bool
-	owed  time.Duration
+	// paid is the work of a background task that has been charged to the allowance, and restedAt that at its last rest.
+	paid, restedAt time.Duration
+	hurried        bool
 	// reported is when Watcher was last told, and failure what it answered.
 	reported time.Duration
 	failure  error
@@ -107,7 +107,7 @@ func (t *Task) Fork(ctx context.Context) *Task {
 	forked := &Task{Context: ctx}
 	if t != nil {
 		forked.Reset(ctx, t.scheduler, t.user, t.worked)
-		forked.tier, forked.Trace = t.tier, t.Trace
+		forked.tier, forked.paid, forked.Trace = t.tier, t.worked, t.Trace
 	}
 	return forked
 }
@@ -159,9 +159,6 @@ func (t *Task) Yield() error {
 func (t *Task) Enter() error {
 	if t != nil && !t.hasTurn {
 		t.turnEnd = 0
-		if t.rests && t.scheduler != nil {
-			t.scheduler.rest(t)
-		}
 	}
 	return t.Yield()
 }
@@ -187,10 +184,13 @@ func (t *Task) Pause() {
 	}
 	t.tick()
 	t.active = false
-	if t.rests {
-		t.scheduler.owe(t.since, t.worked-t.owed)
-		t.owed = t.worked
+	if t.tier == background {
+		t.pay()
 	}
+	t.release()
+}
+
+func (t *Task) release() {
 	if t.hasTurn {
 		t.scheduler.leave(t, t.worked-t.turnStart)
 		t.hasTurn, t.turnStart, t.turnEnd = false, t.worked, 0
@@ -244,6 +244,9 @@ func (t *Task) takeTurn(indivisible bool) {
 	}
 	if t.worked >= turnLength || next > cheap {
 		StepAside(t.Context)
+	}
+	if next == background {
+		t.rest()
 	}
 	t.hasTurn = t.scheduler.exchange(t, t.worked-t.turnStart, next, indivisible)
 	now, length := t.scheduler.now(), turnLength
