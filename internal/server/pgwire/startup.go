@@ -78,6 +78,7 @@ func (c *connection) receiveStartup() (*pgproto3.StartupMessage, error) {
 		if err != nil {
 			return nil, sqlstate.Errorf(pgerrcode.ProtocolViolation, "this port speaks the PostgreSQL protocol: %v", err)
 		}
+		c.guest.NoteStep()
 		switch message := message.(type) {
 		case *pgproto3.StartupMessage:
 			return message, nil
@@ -180,6 +181,7 @@ func (c *connection) converse(stored scram.StoredCredentials) (signature string,
 }
 
 func (c *connection) challenge(answer pgproto3.FrontendMessage, message pgproto3.BackendMessage) (pgproto3.FrontendMessage, error) {
+	c.guest.NoteStep()
 	c.send(message)
 	if err := c.flush(); err != nil {
 		return nil, err

@@ -18,11 +18,14 @@ import (
 )
 
 const (
-	// In a full lobby a stranger has mostPatience to log in, so a burst of real clients only queues.
-	// While strangers fail to, that shrinks to leastPatience, so that the queue behind them moves.
+	// In a full lobby a stranger has mostPatience to log in. While strangers fail to, that shrinks to leastPatience, so
+	// that the queue behind them moves.
 	mostPatience, leastPatience = 2 * time.Second, 50 * time.Millisecond
-	// staleAge is when a stranger gives way first, wherever it comes from.
-	staleAge = 5 * time.Second
+	// staleAge is when a stranger gives way first, wherever it comes from. None does earlier while logins are moving, since a
+	// busy client, such as a pooler, makes all its handshakes together. Newcomers meanwhile wait in the kernel's queue.
+	staleAge = 10 * time.Second
+	// Logins do not count as moving once strangers have been evicted from a part in lostShare of the places, and as many have not logged in since.
+	lostShare = 8
 )
 
 // Lobby is the strangers of one port.
@@ -40,6 +43,9 @@ type Lobby struct {
 	// evicted counts the strangers that were told to go, and are still open.
 	evicted  int
 	patience time.Duration
+	// movedAt is when a login last took a step, and lost counts the evictions that no login has made up for.
+	movedAt time.Time
+	lost    int
 }
 
 // New returns a lobby for that many strangers, whose clients need no seats.
@@ -67,7 +73,7 @@ type Guest struct {
 	inAll, inOwnQueue *list.Element
 }
 
-// Enter returns once a new connection has a place, which takes at most two seconds. Evict must
+// Enter returns once a new connection has a place, which takes at most staleAge. Evict must
 // end the connection without waiting, and its owner must call Leave once it is closed.
 func (l *Lobby) Enter(from net.Addr, evict func()) *Guest {
 	if l == nil {
@@ -96,19 +102,23 @@ func (l *Lobby) place(g *Guest) (victim *Guest, wait time.Duration) {
 	defer l.mu.Unlock()
 	switch count := l.waiting.Len(); {
 	case count <= l.places/2:
-		l.patience = mostPatience
+		l.patience, l.lost = mostPatience, 0
 	case count < l.places:
 	case l.evicted > l.places/2:
 		return nil, leastPatience
 	default:
 		victim = l.waiting.Front().Value.(*Guest)
-		if time.Since(victim.arrived) < staleAge {
+		if fresh := staleAge - time.Since(victim.arrived); fresh > 0 {
+			if wait = mostPatience - time.Since(l.movedAt); wait > 0 && l.lost <= l.places/lostShare {
+				return nil, min(wait, fresh)
+			}
 			victim = l.oldestOfLargestSourceLocked()
 			if wait = l.patience - time.Since(victim.arrived); wait > 0 {
 				return nil, wait
 			}
 			l.patience = max(l.patience*9/10, leastPatience)
 		}
+		l.lost = min(l.lost+1, l.places)
 		victim.moveLocked(evicted)
 	}
 	if l.bySource[g.source] == nil {
@@ -152,6 +162,15 @@ func (g *Guest) moveLocked(to guestState) {
 	}
 }
 
+// NoteStep says that a connection's login has taken a step.
+func (g *Guest) NoteStep() {
+	if g != nil {
+		g.lobby.mu.Lock()
+		defer g.lobby.mu.Unlock()
+		g.lobby.movedAt = time.Now()
+	}
+}
+
 // TakeSeat is for a connection that has logged in. If it returns false, the connection is still a stranger.
 func (g *Guest) TakeSeat() bool {
 	if g == nil {
@@ -162,7 +181,7 @@ func (g *Guest) TakeSeat() bool {
 	defer l.mu.Unlock()
 	if g.state == stranger && l.seats.take() {
 		g.moveLocked(seated)
-		l.patience = min(2*l.patience, mostPatience)
+		l.patience, l.movedAt, l.lost = min(2*l.patience, mostPatience), time.Now(), max(l.lost-1, 0)
 	}
 	return g.state == seated
 }

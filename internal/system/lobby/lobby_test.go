@@ -1,10 +1,14 @@
 package lobby
 
 import (
+	"context"
 	"net"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"shoal/internal/system/wait"
 )
 
 // client is a connection that closes as soon as it is evicted.
@@ -34,6 +38,46 @@ func TestBurstOfRealClientsOnlyQueues(t *testing.T) {
 			})
 		}
 		time.Sleep(2 * time.Second)
+	})
+}
+
+func TestSlowLoginsThatMoveKeepTheirPlaces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := New(64)
+		var logins sync.WaitGroup
+		for range 300 {
+			c := connect(l, 1)
+			logins.Go(func() {
+				for range 4 {
+					time.Sleep(1500 * time.Millisecond)
+					c.NoteStep()
+				}
+				if !c.TakeSeat() {
+					t.Error("a login that kept moving was evicted")
+				}
+			})
+		}
+		logins.Wait()
+	})
+}
+
+func TestStrangersThatOnlySeemToLogInHoldOthersUpOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, started := New(64), time.Now()
+		first := connect(l, 1)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() {
+			for wait.Sleep(ctx, time.Second) {
+				first.NoteStep()
+			}
+		}()
+		for range 2000 {
+			connect(l, 1).NoteStep()
+		}
+		if took := time.Since(started); took > staleAge+4*time.Second {
+			t.Errorf("they kept newcomers waiting for %v", took)
+		}
 	})
 }
 
