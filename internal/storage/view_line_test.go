@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,14 +16,16 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// unevenLine has three groups of devices, which report at their own rates, fall silent and catch up.
+// unevenLine has some groups of devices, which report at their own rates, fall silent and catch up.
 type unevenLine struct {
 	*Range
 	random *rand.Rand
 	stamp  topology.Stamp
 	now    int64
 	// next holds the time of each device's next reading. No two devices share a time.
-	next [300]int64
+	next []int64
+	// odd is a device that is in the next class, if it is not 0.
+	odd int
 }
 
 func (l *unevenLine) report(while int64, silent func(device int) bool) {
@@ -35,7 +38,9 @@ func (l *unevenLine) report(while int64, silent func(device int) bool) {
 			})
 		}
 	}
-	appendReadings(l.Range, l.stamp, readings)
+	if len(readings) > 0 {
+		appendReadings(l.Range, l.stamp, readings)
+	}
 }
 
 // compare reads the line as a whole, and its single readings batch by batch.
@@ -49,7 +54,13 @@ func (l *unevenLine) compare(t *testing.T, stamp topology.Stamp, classCount int,
 	var cells tally.Table
 	cells.Reset(count, ^scan.Need(0))
 	got, want, present := make([]scan.Summary, count), make([]scan.Summary, count), make([]int64, classCount)
-	classesOf := func(b scan.Batch) scan.Classes { return classesOf(allDevices(b)[classCount-1:], classCount) }
+	classesOf := func(b scan.Batch) scan.Classes {
+		classes := classesOf(allDevices(b)[classCount-1:], classCount)
+		if i := slices.Index(b.Devices()[classCount-1:], fmt.Sprint(1000+l.odd)); i >= 0 && l.odd > 0 {
+			classes.Of[i] = (classes.Of[i] + 1) % uint8(classCount)
+		}
+		return classes
+	}
 	check(t, view.Batches(func(b scan.Batch) error {
 		if line := b.(scan.LineBatch).WholeLine(0); line != nil {
 			key := scan.DerivedKey{Plan: classCount}
@@ -100,10 +111,7 @@ type keptClasses struct{ scan.LineClasses }
 func (keptClasses) Prefetch() {}
 
 func TestALineStaysExactThroughFoldsBacklogsAndOldStamps(t *testing.T) {
-	l := &unevenLine{Range: newWhole(t, vfs.NewMem()), random: rand.New(rand.NewPCG(1, 2)), now: epoch}
-	for device := range l.next {
-		l.next[device] = epoch
-	}
+	l := &unevenLine{Range: newWhole(t, vfs.NewMem()), random: rand.New(rand.NewPCG(1, 2)), now: epoch, next: slices.Repeat([]int64{epoch}, 300)}
 	r, mostBytes := l.random, int64(0)
 	l.report(1500*second, func(device int) bool { return device >= 290 })
 	for round := range 60 {
@@ -140,5 +148,41 @@ func TestALineStaysExactThroughFoldsBacklogsAndOldStamps(t *testing.T) {
 	}
 	if bytes := l.store.caches.Indexes.Bytes(); bytes != 0 {
 		t.Errorf("an idle line still takes %d bytes", bytes)
+	}
+}
+
+func TestSlidingWindowsOfALongLineStayExactWhileItsClassesChange(t *testing.T) {
+	const devices = 2300
+	l := &unevenLine{Range: newWhole(t, vfs.NewMem()), random: rand.New(rand.NewPCG(3, 4)), now: epoch, next: slices.Repeat([]int64{epoch}, devices)}
+	r := l.random
+	for device := range l.next {
+		l.next[device] += r.Int64N(100) * second / 100
+	}
+	l.report(300*second, func(int) bool { return false })
+	for round := range 120 {
+		// Some devices are silent for longer than the window, and then send what they have missed.
+		l.report([]int64{second / 10, second / 2, 9 * second}[r.IntN(5)/2], func(device int) bool { return device%50 == 0 && round%100 < 90 })
+		if round%3 == 0 {
+			l.odd = r.IntN(devices)
+		}
+		read := scan.ClassRead{Need: []scan.Need{scan.NeedSum, ^scan.Need(0)}[r.IntN(4)/3], Window: scan.Window{From: l.now - 40*second, To: l.now + second}}
+		if r.IntN(4) == 0 {
+			read.Window.To = l.now - r.Int64N(second/5)
+		}
+		if r.IntN(2) == 0 {
+			read.Present = make([]int64, 5)
+		}
+		l.compare(t, l.stamp, 5, read)
+		l.compare(t, l.stamp, 5, read)
+		if r.IntN(4) == 0 && round > 0 {
+			l.compare(t, l.stamp-1, 5, read)
+		}
+	}
+	l.store.sweep()
+	all := &l.store.caches.Indexes
+	before := all.LineRoom()
+	all.SetLineBytes(0)
+	if bytes := all.LineRoom() - before; bytes < 8<<10 {
+		t.Errorf("the line took %d bytes, so it had no fronts", bytes)
 	}
 }

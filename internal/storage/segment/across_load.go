@@ -54,8 +54,10 @@ func (held heldSpans) ReadFrames(ref Ref, frames []byte, offset int64) error {
 	return nil
 }
 
-// cachedOnly returns Files in which all that is not in the cache fails to load.
-func (f Files) cachedOnly() Files { return Files{Source: heldSpans(nil), Cache: f.Cache, Task: f.Task} }
+// cachedOnly returns Files in which all that is not in the cache fails to load at once.
+func (f Files) cachedOnly() Files {
+	return Files{Source: heldSpans(nil), Cache: f.Cache, isProbe: true}
+}
 
 // loadedRun has no roster if the run has no totals.
 type loadedRun struct {

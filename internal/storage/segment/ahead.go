@@ -17,6 +17,8 @@ type lookahead struct {
 	// The last summaries that Settles has turned down all reach from low to high, so its limit likely lies there.
 	low, high float64
 	held      heldSpans
+	// foreseen is how many more reads the disk has been told of.
+	foreseen int
 }
 
 // heldSpans is in the order of compareSpans.
@@ -58,12 +60,13 @@ func (held heldSpans) find(s frameSpan) []byte {
 
 // ReadFrames implements Source.
 func (l *lookahead) ReadFrames(ref Ref, frames []byte, offset int64) error {
-	if l.r.files.holds(ref.ID) {
-		return l.r.files.Source.ReadFrames(ref, frames, offset)
-	}
 	wanted := frameSpan{Ref: ref, from: offset, to: offset + int64(len(frames))}
+	if l.r.files.holds(ref.ID) {
+		l.foreseen--
+		return l.r.files.readLocal(ref, frames, offset, func() { l.foresee(wanted) })
+	}
 	if l.held.find(wanted) == nil {
-		spans := l.plan(wanted)
+		spans := l.plan(wanted, false)
 		if len(spans) == 1 {
 			return l.r.files.ReadFrames(ref, frames, offset)
 		}
@@ -73,6 +76,18 @@ func (l *lookahead) ReadFrames(ref Ref, frames []byte, offset int64) error {
 	}
 	copy(frames, l.held.find(wanted))
 	return nil
+}
+
+// foresee has this machine's disk start on what the reader will likely ask for after a span, unless it has been told.
+func (l *lookahead) foresee(wanted frameSpan) {
+	if l.foreseen >= 0 {
+		return
+	}
+	spans := l.plan(wanted, true)[1:]
+	for _, s := range spans {
+		l.r.files.prefetchFrames(s.Ref, s.from, s.to)
+	}
+	l.foreseen = len(spans)
 }
 
 // settles is that of the query.
@@ -86,15 +101,19 @@ func (l *lookahead) settles(q *Query, s *scan.Summary) bool {
 	return false
 }
 
-// plan takes more the further a query has gone, or the one before it went.
-func (l *lookahead) plan(wanted frameSpan) []frameSpan {
+// plan takes more the further a query has gone, or the one before it went. It lists only what is on this machine, or only what is not.
+func (l *lookahead) plan(wanted frameSpan, isLocal bool) []frameSpan {
 	const growth = 32
 	pages := &l.r.pages
 	most := max(pages.lastNeeded, growth*(pages.needed-1))
+	if isLocal && l.r.query.Summaries {
+		// It has no limit that could end it early.
+		most = mostAheadChunks
+	}
 	spans, bytes := []frameSpan{wanted}, int64(0)
 	addPlace := func(x *item, ofCells bool) {
 		p := &l.r.parts[x.part]
-		if at, _ := pages.toRead(pages.locate(p, x.row, ofCells)); at.size > 0 && !l.r.files.holds(p.ID) {
+		if at, _ := pages.toRead(pages.locate(p, x.row, ofCells)); at.size > 0 && l.r.files.holds(p.ID) == isLocal {
 			from, to := p.framesOf(at)
 			spans, bytes = append(spans, frameSpan{Ref: p.Ref, from: from, to: to}), bytes+to-from
 		}

@@ -52,7 +52,7 @@ func cached[T interface{ bytes() int64 }](f Files, key cacheKey, load func() (T,
 	const patience = 50 * time.Millisecond
 	c := f.Cache
 	value := c.get(key)
-	if value == nil {
+	if value == nil && !f.isProbe {
 		loaded, isFirst := c.begin(key)
 		if isFirst {
 			defer c.end(key, loaded)
@@ -156,6 +156,8 @@ type Files struct {
 	Cache  *Cache
 	// Task, if set, is the reader's. It gives up its core while it waits for another machine.
 	Task *cpu.Task
+	// isProbe says that it only looks into the cache.
+	isProbe bool
 }
 
 // Remote is a Source that may have to ask other machines.
@@ -175,7 +177,7 @@ func (f Files) ReadFrames(ref Ref, frames []byte, offset int64) error {
 	const smallFileBytes, pieceBytes = 2 << 20, 16 * FrameBytes
 	switch {
 	case f.holds(ref.ID):
-		return f.readLocal(ref, frames, offset)
+		return f.readLocal(ref, frames, offset, nil)
 	case ref.Bytes <= smallFileBytes && len(frames) <= pieceBytes && !ref.Bin.IsArchive():
 		return Buffered{distant(f), f.Cache, pieceBytes}.ReadFrames(ref, frames, offset)
 	}

@@ -268,7 +268,7 @@ func (r *Reader) loadAhead(pending []item, coarse bool) {
 	if r.ahead = min(growth*count, mostAhead); count == 1 || len(pending) == 1 {
 		return
 	}
-	defer r.files.pause(inBucket)()
+	var resume func()
 	var started []int32
 	for i := len(pending) - 1; i >= 0 && len(started) < count; i-- {
 		x := pending[i]
@@ -278,7 +278,10 @@ func (r *Reader) loadAhead(pending []item, coarse bool) {
 		if !coarse {
 			x.Window, x.level = r.chunksNeeded(x), dayLevel
 		}
-		if p := &r.parts[x.part]; x.From <= x.To && !p.isLoaded(&r.query, &x) {
+		if p := &r.parts[x.part]; x.From <= x.To && p.load(files.cachedOnly(), r.sensor, &r.query, &x) != nil {
+			if resume == nil {
+				resume = r.files.pause(inBucket)
+			}
 			loading.Go(func() {
 				// A query that takes no summaries is sure to need the leaves below its days.
 				if q := &r.query; p.load(files, r.sensor, q, &x) == nil && inBucket && !q.Summaries && q.Settles == nil {
@@ -288,7 +291,9 @@ func (r *Reader) loadAhead(pending []item, coarse bool) {
 			started = append(started, x.part)
 		}
 	}
-	loading.Wait()
+	if loading.Wait(); resume != nil {
+		resume()
+	}
 }
 
 // chunksNeeded covers the days of an item for which the query may need the chunks. It is empty for a part whose days are not loaded yet.

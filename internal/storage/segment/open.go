@@ -34,7 +34,7 @@ type openKey struct {
 	name string
 }
 
-const mostOpenFiles = 32
+const mostOpenFiles = 128
 
 var errNotResident = errors.New("some frames of a segment are only on the disk")
 
@@ -44,7 +44,7 @@ type readAt func(file vfs.File, data []byte, offset int64) (int, error)
 func (o *openFiles) readFrames(disk vfs.FS, key openKey, path func() string, ref Ref, frames []byte, offset int64, read readAt) (err error) {
 	file := o.take(key)
 	if file.File == nil {
-		file.File, err = durable.Open(disk, path(), ErrDamaged)
+		file.File, err = durable.Open(disk, path(), ErrDamaged, vfs.RandomReadsOption)
 	}
 	if err == nil {
 		var n int

@@ -140,7 +140,7 @@ func (r *Reader) addCovered(f *frame, window scan.Window) error {
 	r.openIndex(len(f.members), r.isColdHistory(f, window))
 	defer r.coverer.close()
 	if f.buckets.Width == 0 {
-		defer r.missFront(window, f.need)
+		defer r.missFront(window, f.need, frontPrice)
 	}
 	r.coverLog(f, window)
 	if err := r.addTile(f, window); err != nil {

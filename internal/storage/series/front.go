@@ -124,14 +124,26 @@ func hasPoint(owners []Slot, points []point, slot Slot, window scan.Window) bool
 	}
 }
 
-// missFront follows a read of a window that no front page could answer, and builds one if that is in demand.
-func (r *Reader) missFront(window scan.Window, need scan.Need) {
+// needFront is frontFor, but builds a page if it can.
+func (r *Reader) needFront(window scan.Window, need scan.Need) *page {
+	if p := r.frontFor(window, need); p != nil {
+		return p
+	}
+	r.wide = true
+	r.openIndex(slots, false)
+	r.missFront(window, need, 1)
+	r.coverer.close()
+	return r.frontFor(window, need)
+}
+
+// missFront follows a read of a window that no front page could answer, and builds one at the miss with some number.
+func (r *Reader) missFront(window scan.Window, need scan.Need, price uint32) {
 	c, t := &r.coverer, r.tile
 	key, latest := frontKey(window.From, c.shift), max(t.newest, r.logTo)
 	if !c.open || c.builds == 0 || need&^needEnds == 0 || window.From < -farthest || latest > min(window.To, farthest) || key.window.To >= latest {
 		return
 	}
-	if _, due := r.caches.Indexes.noteMiss(key.hash()^c.seed, 2, frontPrice, true); !due || !r.holdsFrom(key.window.From) {
+	if _, due := r.caches.Indexes.noteMiss(key.hash()^c.seed, 2, price, true); !due || !r.holdsFrom(key.window.From) {
 		return
 	}
 	if c.pages != nil {

@@ -3,6 +3,7 @@ package series
 import (
 	"hash/maphash"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
@@ -22,6 +23,8 @@ type LineColumn struct {
 	needs atomic.Uint32
 	// longReads counts those that totals might serve.
 	longReads recentCount
+	// parts is nil until a line front has been due.
+	parts atomic.Pointer[[]linePart]
 }
 
 // LineClasses sorts the slots of a line's groups into classes. It is immutable.
@@ -29,17 +32,21 @@ type LineClasses struct {
 	groups []*selection
 	count  int
 	hash   uint64
+	// lineage is the same for all that have been made from each other.
+	lineage uint64
 	// changed is the tick of Indexes in which they last did.
 	changed int64
 	// partial says that some groups are left out for one read, so no timeline serves it.
 	partial bool
 }
 
+var noSlots = selection{classes: classMap{of: noClasses}}
+
 // Without returns the classes for a read that leaves out some groups.
 func (c *LineClasses) Without(groups []int) *LineClasses {
-	rest := LineClasses{groups: slices.Clone(c.groups), count: c.count, partial: true}
+	rest := LineClasses{groups: slices.Clone(c.groups), count: c.count, lineage: c.lineage, partial: true}
 	for _, group := range groups {
-		rest.groups[group] = new(selection)
+		rest.groups[group] = &noSlots
 	}
 	return &rest
 }
@@ -60,10 +67,10 @@ func (c *LineClasses) With(group, groups int, wanted []Slot, classes scan.Classe
 	var own selection
 	own.setClasses(wanted, classes.Of, 0)
 	if c == nil {
-		c = &LineClasses{groups: make([]*selection, groups), changed: never}
+		c = &LineClasses{groups: make([]*selection, groups), lineage: rand.Uint64(), changed: never}
 	}
 	hash := func(s *selection) uint64 { return mix(maphash.Bytes(hashSeed, s.classes.of[:]), uint64(group)) }
-	next := LineClasses{count: classes.Count, hash: c.hash ^ hash(&own), changed: c.changed}
+	next := LineClasses{count: classes.Count, hash: c.hash ^ hash(&own), lineage: c.lineage, changed: c.changed}
 	if old := c.groups[group]; old != nil {
 		if next.hash ^= hash(old); old.classes == own.classes && c.count == classes.Count {
 			return c
@@ -119,31 +126,38 @@ func (r *Reader) SummarizeLine(read *LineRead, out []scan.Summary) error {
 		done, err = r.addByTotals(f, read, classes)
 	}
 	if !done && err == nil {
-		err = r.eachColumn(f, read, classes, func() error { return r.addColumn(f, read.Window, read.Present) })
+		done, err = r.addByFronts(f, read, classes)
+	}
+	if !done && err == nil {
+		err = r.addPartPlainly(f, partRead{read, classes, 0, len(read.Column.Columns)})
 	}
 	r.cells.Summaries(out)
 	return err
 }
 
+// prefetch starts to load what a read needs of partGroups columns from one on.
+func (read partRead) prefetch(first int, need scan.Need) {
+	var room [partGroups]*Column
+	ahead, end := room[:0], min(first+partGroups, read.end)
+	for i, c := range read.Column.Columns[first:end] {
+		if c != nil {
+			ahead = append(ahead, c)
+			prefetch.Value(c)
+			prefetch.Value(read.classes.groups[first+i])
+		}
+	}
+	PrefetchForRead(ahead, read.Window.From, need)
+	for _, s := range read.classes.groups[first:end] {
+		prefetch.Slice(s.members)
+	}
+}
+
 // eachColumn points the reader and the frame at each group that has wanted slots.
-func (r *Reader) eachColumn(f *frame, read *LineRead, classes *LineClasses, visit func() error) error {
-	const lookAhead = 16
-	columns := read.Column.Columns
-	for i, c := range columns {
-		if i%lookAhead == 0 {
-			var room [lookAhead]*Column
-			ahead := room[:0]
-			for k := i; k < min(i+lookAhead, len(columns)); k++ {
-				if columns[k] != nil {
-					ahead = append(ahead, columns[k])
-					prefetch.Value(columns[k])
-					prefetch.Value(classes.groups[k])
-				}
-			}
-			PrefetchForRead(ahead, read.Window.From, f.need)
-			for _, s := range classes.groups[i:min(i+lookAhead, len(columns))] {
-				prefetch.Slice(s.members)
-			}
+func (r *Reader) eachColumn(f *frame, read partRead, visit func() error) error {
+	for i, classes := read.first, read.classes; i < read.end; i++ {
+		c := read.Column.Columns[i]
+		if i%partGroups == 0 {
+			read.prefetch(i, f.need)
 		}
 		if c == nil || len(classes.groups[i].members) == 0 {
 			continue
@@ -218,8 +232,9 @@ func (x *Indexes) timelinePrice() uint32 {
 	return timelinePrice
 }
 
-// Sweep drops the timelines that are read too seldom, and returns the size of the others. It follows each Indexes.Sweep.
+// Sweep drops the timelines and fronts that are read too seldom, and returns the size of the others. It follows each Indexes.Sweep.
 func (l *LineColumn) Sweep(all *Indexes) (bytes int) {
+	bytes = l.sweepFronts(all)
 	for i := range l.timelines {
 		if t := l.timelines[i].Load(); t != nil && t.credit.Add(-int32(all.timelinePrice())) > 0 && !t.spent.Load() {
 			bytes += t.bytes()

@@ -69,9 +69,13 @@ type Reader struct {
 	apart      frame
 	slotCells  tally.Table
 	lastPoints [slots]point
-	sums       sealedSums
-	coverer    coverer
-	builder    pageBuilder
+	// merging and frontEdge are for building line fronts, and snapshots for reading one.
+	snapshots [partGroups]Snapshot
+	merging   frame
+	frontEdge frontEdge
+	sums      sealedSums
+	coverer   coverer
+	builder   pageBuilder
 	// misses counts the reads that the cache could have spared, and copied is what one of them read.
 	misses  uint
 	copied  run

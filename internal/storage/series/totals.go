@@ -102,7 +102,7 @@ func (r *Reader) addByTotals(f *frame, read *LineRead, classes *LineClasses) (do
 		return false, err
 	}
 	edges := [...]scan.Window{{From: read.Window.From, To: middle.From - 1}, {From: middle.To + 1, To: read.Window.To}}
-	err := r.eachColumn(f, read, classes, func() (err error) {
+	err := r.eachColumn(f, partRead{read, classes, 0, len(l.Columns)}, func() (err error) {
 		for _, edge := range edges {
 			if edge.From <= edge.To && err == nil {
 				err = r.addColumn(f, edge, nil)
