@@ -6,6 +6,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/backup"
 	"shoal/internal/sql/bind"
+	"shoal/internal/sql/refresh"
 	"shoal/internal/sql/settings"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -57,6 +58,9 @@ func (s *Session) author(named *catalog.Catalog) backend.Author {
 
 // checkRestored fails if a statement uses a table of which only a part may be there.
 func (x *execution) checkRestored(s *statement) error {
+	if s.unfilled != "" {
+		return x.mayWaitFor(refresh.ErrUnfilled(s.unfilled))
+	}
 	if !x.session.restore.BarsAny(x.catalog) {
 		return nil
 	}

@@ -66,8 +66,15 @@ func (x *execution) admitWrite(table *catalog.Table) error {
 
 // mayWait takes the error of a write that has told its client nothing. If a lock is the cause, it can run again on another snapshot.
 func (x *execution) mayWait(err error) error {
-	_, locked := errors.AsType[backend.LockedError](err)
-	if _, diverted := x.sink.(divertedSink); locked && !diverted && x.session.transaction.snapshot.Catalog == nil {
+	if _, locked := errors.AsType[backend.LockedError](err); locked {
+		return x.mayWaitFor(err)
+	}
+	return err
+}
+
+// mayWaitFor has the statement run again, if it can, until an error has passed.
+func (x *execution) mayWaitFor(err error) error {
+	if _, diverted := x.sink.(divertedSink); !diverted && x.session.transaction.snapshot.Catalog == nil {
 		return commit.WaitError{Cause: err}
 	}
 	return err

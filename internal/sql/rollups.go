@@ -21,7 +21,7 @@ import (
 
 func (p *planner) planRefresh(node *pg.RefreshMatViewStmt) error {
 	if node.SkipData {
-		return sqlstate.NotSupported("emptying a roll-up with REFRESH ... WITH NO DATA")
+		return sqlstate.NotSupported("emptying a materialized view with REFRESH ... WITH NO DATA")
 	}
 	if missing := bind.FindPublic(p.catalog, p.path, node.Relation); missing != nil {
 		return missing
@@ -29,6 +29,9 @@ func (p *planner) planRefresh(node *pg.RefreshMatViewStmt) error {
 	name := pgcatalog.QuoteIdentifier(node.Relation.Relname)
 	p.role, p.needs = catalog.AdminRole, bind.NeedsData
 	p.run = func(x *execution) (string, error) {
+		if view := x.catalog.Views[node.Relation.Relname]; view.IsRefreshed() {
+			return "REFRESH MATERIALIZED VIEW", x.refreshNow(view)
+		}
 		_, err := system.FindRollup(x.catalog, name)
 		if err == nil {
 			x.Notice(system.NoRefresh)

@@ -31,6 +31,8 @@ type statement struct {
 	dependencies *dependencies
 	// reads has the relations that any of its queries names.
 	reads []string
+	// unfilled names a view among those, or under them, that has not been refreshed yet.
+	unfilled string
 
 	parameters []types.Type
 	// usesTables is set if it reads or changes a stored one.
@@ -198,7 +200,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 		return nil, err
 	}
 	p.literals, p.parameters, p.role, p.needs = bound.Literals, bound.Parameters, bound.Role, bound.Needs
-	p.smallReads = append(p.smallReads, bound.SmallReads...)
+	p.smallReads, p.unfilled = append(p.smallReads, bound.SmallReads...), bound.Unfilled
 	p.relations, p.holdsQuery, p.reads = bound.Relations, true, append(p.reads, bound.Relations...)
 	if c := bound.Change; c != nil && c.Kind == bind.Delete && c.Table.Kind == catalog.SeriesTable {
 		p.audited = audit.Correction

@@ -39,6 +39,7 @@ func (n *Node) registerJobs() *upkeep.Runner {
 	jobs.Register(n.newReaper().Job())
 	jobs.Register(segments.FollowArchiveSetting(n.meta))
 	n.registerFeedJobs(jobs)
+	n.registerRefreshing(jobs)
 	jobs.Register(freezing.Mend(rollups))
 	freeze := jobs.Register(freezing.Freeze(rollups))
 	n.monitor.Gauge("shoal_rollup_delay_seconds", "For how long this node has been trying to freeze roll-ups, whose tables' expired readings stay on disk meanwhile.", func() float64 {

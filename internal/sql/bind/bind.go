@@ -48,6 +48,8 @@ type Statement struct {
 	// Query gives the result, unless there is a Change, which then says what it gives.
 	Query  plan.Node
 	Change *Change
+	// Unfilled names a view that the statement reads, and that has not been refreshed yet.
+	Unfilled string
 	// Feed is set if Query calls shoal.changes.
 	Feed *Feed
 	// Result is nil if the statement returns no rows.

@@ -126,6 +126,8 @@ func (b *binder) namedRelation(node *pg.RangeVar, s *scope) relation {
 		b.failUndefinedTable(node)
 	case table != nil:
 		r = b.scan(table)
+	case view.IsRefreshed():
+		r = b.refreshedView(view)
 	case b.catalog.FrozenTable(name) != nil:
 		r, _ = b.rollup(view)
 	default:

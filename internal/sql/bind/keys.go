@@ -22,3 +22,9 @@ func Rows(table *catalog.Table) plan.Node {
 	scan := newBinder(nil, &parse.Statement{}).scan(table).node.(*plan.Scan)
 	return &plan.Project{Input: scan, Columns: passThrough(scan.Columns)}
 }
+
+// Keys returns a query for the primary keys of a table's rows.
+func Keys(table *catalog.Table) plan.Node {
+	scan := newBinder(nil, &parse.Statement{}).scan(table).node.(*plan.Scan)
+	return &plan.Project{Input: scan, Columns: passThrough(plan.Map(table.PrimaryKey, func(position int) plan.Column { return scan.Columns[position] }))}
+}

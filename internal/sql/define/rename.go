@@ -22,6 +22,8 @@ func (e *editor) rename(node *pg.RenameStmt) error {
 	switch missing := e.missing(node.Relation); {
 	case missing != nil:
 		return e.skipIf(node.MissingOk, missing)
+	case e.catalog.Views[name].IsRefreshed():
+		return e.renameRefreshed(e.catalog.Views[name], node)
 	case e.nounOf(name) == rollupNoun:
 		return e.renameRollup(e.catalog.FrozenTable(name), node)
 	case kind == pg.ObjectType_OBJECT_MATVIEW || node.RelationType == pg.ObjectType_OBJECT_MATVIEW:

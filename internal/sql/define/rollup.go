@@ -22,7 +22,7 @@ const rollupNoun = "materialized view"
 // nounOf returns what statements call the relation with a name.
 func (e *editor) nounOf(name string) string {
 	switch {
-	case e.catalog.FrozenTable(name) != nil:
+	case e.catalog.FrozenTable(name) != nil, e.catalog.Views[name].IsRefreshed():
 		return rollupNoun
 	case e.catalog.Views[name] != nil:
 		return "view"
@@ -49,17 +49,16 @@ func (e *editor) createRollup(node *pg.CreateTableAsStmt) error {
 	switch err := e.checkNewRelation(into.Rel); {
 	case err != nil:
 		return err
-	case !slices.ContainsFunc(into.Options, isContinuous):
+	case !slices.ContainsFunc(into.Options, isContinuous) && !slices.ContainsFunc(into.Options, isRefresh):
 		err := sqlstate.NotSupported("CREATE MATERIALIZED VIEW without WITH (timescaledb.continuous)")
-		err.Hint = "Add that option for a roll-up of readings, or use CREATE VIEW or CREATE TABLE AS."
+		err.Hint = "Add that option for a roll-up of readings, or WITH (refresh = '1s') for any query that is to be run again and again."
 		return err
 	case e.exists(name):
 		return e.skipIf(node.IfNotExists, errExists(name))
+	case !slices.ContainsFunc(into.Options, isContinuous):
+		return e.createRefreshed(node)
 	}
-	if err := cmp.Or(e.checkFrozenName(name), e.createView(&pg.ViewStmt{
-		View: into.Rel, Aliases: into.ColNames, Query: node.Query, WithCheckOption: pg.ViewCheckOption_NO_CHECK_OPTION,
-		Options: slices.DeleteFunc(slices.Clone(into.Options), func(item *pg.Node) bool { return !isViewOption(item) }),
-	})); err != nil {
+	if err := cmp.Or(e.checkFrozenName(name), e.createViewOf(node)); err != nil {
 		return err
 	}
 	rollup, err := bind.Rollup(e.catalog, e.catalog.Views[name])
@@ -76,6 +75,14 @@ func (e *editor) createRollup(node *pg.CreateTableAsStmt) error {
 	}
 	frozen := e.catalog.AddFrozen(name, rollup.Source.ID)
 	return e.setFirstOptions(frozen, slices.DeleteFunc(slices.Clone(into.Options), func(item *pg.Node) bool { return isViewOption(item) || isContinuous(item) }))
+}
+
+// createViewOf makes the view of a materialized one.
+func (e *editor) createViewOf(node *pg.CreateTableAsStmt) error {
+	return e.createView(&pg.ViewStmt{
+		View: node.Into.Rel, Aliases: node.Into.ColNames, Query: node.Query, WithCheckOption: pg.ViewCheckOption_NO_CHECK_OPTION,
+		Options: slices.DeleteFunc(slices.Clone(node.Into.Options), func(item *pg.Node) bool { return !isViewOption(item) }),
+	})
 }
 
 func isViewOption(item *pg.Node) bool {
@@ -104,25 +111,24 @@ func (e *editor) checkBucket(r *plan.Rollup) error {
 	return err
 }
 
-// frozenTable returns that of the roll-up that a statement names. It is nil, with no error, if that is missing and may be.
-func (e *editor) frozenTable(relation *pg.RangeVar, missingOK bool) (*catalog.Table, error) {
-	switch name, missing := relation.Relname, e.missing(relation); {
+func (e *editor) alterMaterialized(node *pg.AlterTableStmt) (err error) {
+	name := node.Relation.Relname
+	switch missing := e.missing(node.Relation); {
 	case missing != nil:
-		return nil, e.skipIf(missingOK, missing)
+		return e.skipIf(node.MissingOk, missing)
 	case e.nounOf(name) != rollupNoun:
-		return nil, sqlstate.Errorf(pgerrcode.WrongObjectType, "%q is not a %s", name, rollupNoun)
+		return sqlstate.Errorf(pgerrcode.WrongObjectType, "%q is not a %s", name, rollupNoun)
 	}
-	return e.catalog.FrozenTable(relation.Relname), nil
-}
-
-func (e *editor) alterRollup(node *pg.AlterTableStmt) error {
-	frozen, err := e.frozenTable(node.Relation, node.MissingOk)
-	for i := 0; frozen != nil && err == nil && i < len(node.Cmds); i++ {
+	for i := 0; err == nil && i < len(node.Cmds); i++ {
 		command := node.Cmds[i].GetAlterTableCmd()
-		if command.Subtype != pg.AlterTableType_AT_SetRelOptions && command.Subtype != pg.AlterTableType_AT_ResetRelOptions {
-			return sqlstate.NotSupported("ALTER MATERIALIZED VIEW other than RENAME, SET (...) and RESET (...) (%s)", words(command.Subtype, "AT_"))
+		switch resets := command.Subtype == pg.AlterTableType_AT_ResetRelOptions; {
+		case command.Subtype != pg.AlterTableType_AT_SetRelOptions && !resets:
+			err = sqlstate.NotSupported("ALTER MATERIALIZED VIEW other than RENAME, SET (...) and RESET (...) (%s)", words(command.Subtype, "AT_"))
+		case e.catalog.Views[name].IsRefreshed():
+			err = e.setRefreshOptions(e.catalog.Views[name], command.Def.GetList().GetItems(), resets)
+		default:
+			err = e.alterOptions(e.catalog.FrozenTable(name), command)
 		}
-		err = e.alterOptions(frozen, command)
 	}
 	return err
 }

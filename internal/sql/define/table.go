@@ -273,7 +273,7 @@ func (d *draft) chooseKind(options []*pg.Node) (err error) {
 
 func (e *editor) alterTable(node *pg.AlterTableStmt) error {
 	if node.Objtype == pg.ObjectType_OBJECT_MATVIEW || node.Objtype == pg.ObjectType_OBJECT_TABLE && e.nounOf(node.Relation.Relname) == rollupNoun {
-		return e.alterRollup(node)
+		return e.alterMaterialized(node)
 	}
 	if node.Objtype != pg.ObjectType_OBJECT_TABLE {
 		return sqlstate.NotSupported("ALTER %s", words(node.Objtype, "OBJECT_"))

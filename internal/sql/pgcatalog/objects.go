@@ -88,7 +88,7 @@ func NewObjects(session Session) *Objects {
 	}
 	for _, view := range c.Views {
 		kind := viewKind
-		if c.FrozenTable(view.Name) != nil {
+		if c.FrozenTable(view.Name) != nil || view.IsRefreshed() {
 			kind = rollupKind
 		}
 		o.relations = append(o.relations, &relation{oid: userOID(view.ID), schema: PublicSchema, name: view.Name, kind: kind, columns: view.Columns, query: view.Query, comments: view.Comments, readers: view.Readers})

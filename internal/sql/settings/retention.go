@@ -71,3 +71,16 @@ func ParseWindow(name, value string) (time.Duration, error) {
 	}
 	return window, nil
 }
+
+// ParseRefresh reads how often a view is refreshed.
+func ParseRefresh(name, value string) (time.Duration, error) {
+	const least = 50 * time.Millisecond
+	period, err := parseDuration(value, "", least, century)
+	if err == nil && period == 0 {
+		err = fmt.Errorf("it must be at least %s", formatDuration(least))
+	}
+	if err != nil {
+		return 0, explain(name, err)
+	}
+	return period, nil
+}

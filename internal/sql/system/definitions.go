@@ -109,6 +109,8 @@ func listDefinitions(c *catalog.Catalog, hidden func(catalog.TableID) int64, isO
 				kind, noun := "view", "VIEW"
 				if c.FrozenTable(name) != nil {
 					kind, noun = "rollup", "MATERIALIZED VIEW"
+				} else if view.IsRefreshed() {
+					noun = "MATERIALIZED VIEW"
 				}
 				add(kind, name, createView(c, noun, view, isOld(view)))
 				addComments(noun, name, view.Comments)
@@ -224,6 +226,9 @@ func createView(c *catalog.Catalog, noun string, view *catalog.View, isOld bool)
 	var options []string
 	if c.FrozenTable(view.Name) != nil {
 		options = append(options, "timescaledb.continuous")
+	}
+	if r := &view.Refresh; view.IsRefreshed() {
+		options = append(options, "refresh = "+literal(settings.FormatRetention(r.Every)), "changes = "+literal(settings.FormatRetention(r.Rows.Feed.Period)))
 	}
 	if isOld {
 		options = append(options, catalog.UnrevisedOption)

@@ -48,6 +48,8 @@ func FindRollup(c *catalog.Catalog, written string) (*catalog.Table, error) {
 	switch {
 	case len(names) != 1 || c.Tables[names[0]] == nil && c.Views[names[0]] == nil:
 		return nil, sqlstate.Errorf(pgerrcode.UndefinedTable, "relation %q does not exist", written)
+	case c.Views[names[0]].IsRefreshed():
+		return nil, sqlstate.Errorf(pgerrcode.WrongObjectType, "%q is a refreshed view, and not a roll-up", names[0])
 	case c.FrozenTable(names[0]) == nil:
 		return nil, sqlstate.Errorf(pgerrcode.WrongObjectType, "%q is not a materialized view", names[0])
 	}

@@ -44,6 +44,8 @@ type Session interface {
 	MoveRejected(table, condition string) (int64, error)
 	// LastCorrections is that of backend.Corrector, at the statement's snapshot.
 	LastCorrections() (map[catalog.TableID]topology.Stamp, error)
+	// RefreshState returns that of a view, at the statement's snapshot.
+	RefreshState(*catalog.View) (catalog.RefreshState, error)
 	// CheckCurrent fails if later statements have changed the transaction's definitions, so that Catalog lacks those.
 	CheckCurrent(function string) error
 	// CheckWritable fails in a transaction that may not write.
@@ -103,7 +105,7 @@ var views = sync.OnceValue(func() map[string]*View {
 		StatementsView: statementTotals(), "slow_statements": slowStatements(),
 		ActivityView: sessions(), "sequences": sequences(), "cluster": cluster(), "segments": segments(false), "weak_segments": segments(true), "archives": archives(),
 		"ranges": ranges(), "nodes": nodes(), "events": events(), "refused_lines": refusedLines(), "audit_log": auditLog(), "definitions": definitions(), "retention": retentions(), "corrections": corrections(),
-		"users": users(), "tokens": tokens(), "tag_maps": tagMaps(), "rollups": rollups(),
+		"users": users(), "tokens": tokens(), "tag_maps": tagMaps(), "rollups": rollups(), "refreshed_views": refreshedViews(),
 	}
 	for _, name := range []string{ActivityView, "sequences", "cluster", "nodes", "definitions", "retention", "rollups", StatementsView, "slow_statements"} {
 		all[name].NamesNoPlant = true

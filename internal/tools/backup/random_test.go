@@ -224,6 +224,13 @@ func (m *schemaMaker) changeFeed() {
 	m.try("ALTER TABLE %s %s", client.Quote(m.table()), pick(m, "SET (changes = '7 days')", "SET (changes = '90 min')", "RESET (changes)"))
 }
 
+func (m *schemaMaker) createRefreshed() {
+	name := pick(m, relationNames...) + " f"
+	if m.try("CREATE MATERIALIZED VIEW %s WITH (refresh = '1 hour'%s) AS SELECT %s FROM %s", client.Quote(name), pick(m, "", ", changes = '3 days'"), pick(m, "*", "count(*)"), m.relation()) {
+		m.views = append(m.views, name)
+	}
+}
+
 // changeAccess changes who may read what, and the names that clients may use.
 func (m *schemaMaker) changeAccess() {
 	name := pick(m, "ann", "Odd \"name", "user")
@@ -272,8 +279,8 @@ func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
 			for range steps / 5 {
 				pick(m, m.changeAccess, m.changeAccess, m.alter)()
 			}
-			for range 4 {
-				pick(m, m.changeFeed, m.changeFeed, m.changeRows)()
+			for range 8 {
+				pick(m, m.changeFeed, m.changeFeed, m.changeRows, m.createRefreshed)()
 			}
 			if seed >= plain {
 				m.try("ALTER TABLE readings RESET (retention)")
@@ -289,6 +296,9 @@ func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
 			for _, d := range manifest.Definitions {
 				if table, isFeed := strings.CutSuffix(d.Name, ".changes"); isFeed {
 					queries = append(queries, "SELECT diff, count(*) FROM shoal.changes($$"+client.Table(table)+"$$) GROUP BY 1")
+				}
+				if d.Kind == client.View && strings.HasPrefix(d.Statement, "CREATE MATERIALIZED") {
+					queries = append(queries, "REFRESH MATERIALIZED VIEW "+client.Table(d.Name))
 				}
 				switch d.Kind {
 				case client.RowTable:

@@ -51,11 +51,12 @@ func (s *schemaMaker) try(ctx context.Context, connection *pgx.Conn) error {
 }
 
 func (s *schemaMaker) dropOwnViews(ctx context.Context, connection *pgx.Conn, existing []client.Definition) error {
-	drops := map[string]string{client.View: "DROP VIEW ", client.Rollup: "DROP MATERIALIZED VIEW "}
 	for _, d := range slices.Backward(existing) {
-		same := func(other client.Definition) bool { return other.Name == d.Name && drops[other.Kind] != "" }
+		same := func(other client.Definition) bool {
+			return other.Name == d.Name && (other.Kind == client.View || other.Kind == client.Rollup)
+		}
 		if same(d) && slices.ContainsFunc(s.manifest.Definitions, same) && !slices.ContainsFunc(s.found, same) {
-			if _, err := connection.Exec(ctx, drops[d.Kind]+"IF EXISTS "+client.Table(d.Name)+" CASCADE"); err != nil {
+			if _, err := connection.Exec(ctx, "DROP "+viewNoun(d)+" IF EXISTS "+client.Table(d.Name)+" CASCADE"); err != nil {
 				return err
 			}
 		}

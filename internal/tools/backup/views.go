@@ -57,11 +57,21 @@ func viewsOf(definitions []client.Definition, relations []string) []client.Defin
 	})
 }
 
+// viewNoun returns what statements call a view, a refreshed view or a roll-up.
+func viewNoun(d client.Definition) string {
+	if strings.HasPrefix(d.Statement, "CREATE VIEW ") {
+		return "VIEW"
+	}
+	return "MATERIALIZED VIEW"
+}
+
 // rebinding ends the advice to rename some relations. Their views follow them, and would go on showing the old data.
 func rebinding(definitions []client.Definition, relations []string) (advice string) {
 	for _, d := range viewsOf(definitions, relations) {
 		if rest, isView := strings.CutPrefix(d.Statement, "CREATE VIEW "); isView {
 			advice += "\n    CREATE OR REPLACE VIEW " + rest + ";"
+		} else if d.Kind == client.View {
+			advice += "\n    DROP " + viewNoun(d) + " " + client.Table(d.Name) + "; " + d.Statement + ";"
 		}
 	}
 	if advice == "" {

@@ -205,7 +205,8 @@ type View struct {
 	Uses    map[string]int
 	Readers Readers `json:",omitempty"`
 	// Revised says that it was made at cluster version 7 or later, and without FunctionsOption.
-	Revised bool `json:",omitzero"`
+	Revised bool    `json:",omitzero"`
+	Refresh Refresh `json:",omitzero"`
 }
 
 // Settings are the cluster's settings.
@@ -282,6 +283,11 @@ func (c *Catalog) TableByID(id TableID) *Table {
 	if c.byID == nil {
 		for _, table := range c.Tables {
 			if table.ID == id {
+				return table
+			}
+		}
+		for _, view := range c.Views {
+			if table := view.tableByID(id); table != nil {
 				return table
 			}
 		}

@@ -93,7 +93,7 @@ func (d Draft) Subjects() (subjects []Subject) {
 	names := d.relations()
 	for _, name := range slices.Clip(names) {
 		if view := d.Edited.Views[name]; view != nil {
-			names = append(append(names, namesOf(view.Uses)...), d.Edited.viewsUnder(view)...)
+			names = append(append(names, namesOf(view.Uses)...), d.Edited.ViewsUnder(view)...)
 		}
 		names = append(names, d.Edited.Tables[name].sequences()...)
 	}
@@ -176,7 +176,7 @@ func (d Draft) Changes() Changes {
 func (d Draft) brokenLink(before, merged *Catalog, changed []string) Subject {
 	for name, view := range merged.Views {
 		_, own := slices.BinarySearch(changed, name)
-		if own && slices.Contains(merged.viewsUnder(view), name) {
+		if own && slices.Contains(merged.ViewsUnder(view), name) {
 			return relationSubject(name)
 		}
 		home := before
@@ -317,6 +317,8 @@ func (c *Catalog) eachID(visit func(*TableID)) {
 	}
 	for _, view := range c.Views {
 		visit(&view.ID)
+		visit(&view.Refresh.Rows.ID)
+		visit(&view.Refresh.State.ID)
 		visitReaders(&view.Readers)
 	}
 	for _, user := range c.Users {

@@ -69,6 +69,9 @@ func (c *Catalog) Feeds() (tables []*Table) {
 			tables = append(tables, table)
 		}
 	}
+	for _, view := range c.RefreshedViews() {
+		tables = append(tables, &view.Refresh.Rows)
+	}
 	return tables
 }
 

@@ -135,6 +135,9 @@ func (c *Catalog) NeedsGrant(name string, who Grantee) bool {
 		if table := c.Tables[queue[0]]; table != nil && table.Kind == GlobalTable && !c.Grants(SmallRead{Table: table}, who) {
 			return true
 		} else if view := c.Views[queue[0]]; view != nil && !view.Readers.Has(who) {
+			if view.IsRefreshed() {
+				return true
+			}
 			queue = slices.AppendSeq(queue, maps.Keys(view.Uses))
 		}
 	}

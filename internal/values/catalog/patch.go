@@ -47,6 +47,9 @@ func (c *Catalog) Patched(patches ...[]byte) (*Catalog, error) {
 	for _, table := range tables {
 		next.byID[table.ID] = table
 	}
+	for _, view := range next.RefreshedViews() {
+		next.byID[view.Refresh.Rows.ID], next.byID[view.Refresh.State.ID] = &view.Refresh.Rows, &view.Refresh.State
+	}
 	return &next, nil
 }
 

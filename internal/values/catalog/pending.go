@@ -136,6 +136,8 @@ func (c *Catalog) pendingTable(id TableID) *Table {
 		for _, next := range p.Changes.Relations {
 			if next.Table != nil && next.Table.ID == id {
 				return next.Table
+			} else if table := next.View.tableByID(id); table != nil {
+				return table
 			}
 		}
 	}

@@ -14,8 +14,8 @@ const UnrevisedRelease = "0.5.0"
 // UnrevisedOption is FunctionsOption as CREATE VIEW takes it.
 const UnrevisedOption = FunctionsOption + " = '" + UnrevisedRelease + "'"
 
-// viewsUnder lists the views that a view reads, directly or through others.
-func (c *Catalog) viewsUnder(view *View) (names []string) {
+// ViewsUnder lists the views that a view reads, directly or through others.
+func (c *Catalog) ViewsUnder(view *View) (names []string) {
 	seen := map[string]bool{}
 	for queue := []*View{view}; len(queue) > 0; queue = queue[1:] {
 		for name := range queue[0].Uses {

@@ -8,6 +8,7 @@ import { RejectedList } from "./rejected.js";
 import { startSQLBox } from "./sqlbox.js";
 import { refreshStatementsIfDue } from "./statements.js";
 import { TrafficCharts } from "./traffic.js";
+import { refreshViewsIfDue } from "./views.js";
 import { byID, element, formatNumber, formatTime, link, showTable, wordsOf } from "./widgets.js";
 
 // Each poll asks for a little of the past again, since nodes record at their own times.
@@ -82,6 +83,7 @@ async function refresh() {
   } else {
     rejected.refreshIfDue();
     refreshStatementsIfDue(overview);
+    refreshViewsIfDue(overview);
   }
   if (!byID("who").textContent) showUser();
 }

@@ -10,6 +10,7 @@ import (
 	"shoal/internal/tools/torture/mix/fleet"
 	"shoal/internal/tools/torture/mix/history"
 	"shoal/internal/tools/torture/mix/traffic"
+	"shoal/internal/tools/torture/runner"
 )
 
 // A replay follows one feed from node to node. Each call also reads the feed's table, which it does at the same snapshot.
@@ -84,11 +85,35 @@ func (p *replay) judge(h *history.History, who string, rows [][]string) {
 	}
 }
 
-// newChanges replays the feeds of a table, of one of its plants and of a small table, beside commits of every size.
+// awaitViews wants the views to catch up with their table by themselves, while nobody writes.
+func awaitViews(ctx context.Context, r *traffic.Run, n *traffic.Node, pause time.Duration) error {
+	const tries = 60
+	var res traffic.Result
+	var err error
+	for range tries {
+		res, err = r.SQL(ctx, "audit", n, "SELECT count(*) FROM shoal.refreshed_views WHERE name LIKE '@followed%%' AND refreshed_at IS NULL")
+		if err == nil && res.Rows[0][0] == "0" {
+			res, err = r.SQL(ctx, "audit", n, `WITH v AS (SELECT * FROM @followed WHERE n <> 0), l AS (SELECT line, id, sum(n) FROM @followed GROUP BY 1, 2)
+				SELECT (SELECT count(*) FROM ((TABLE v EXCEPT ALL TABLE @followed_view) UNION ALL (TABLE @followed_view EXCEPT ALL TABLE v)) a)
+				+ (SELECT count(*) FROM ((TABLE l EXCEPT ALL TABLE @followed_lines) UNION ALL (TABLE @followed_lines EXCEPT ALL TABLE l)) b) AS behind`)
+		}
+		if err != nil || res.Rows[0][0] == "0" {
+			return err
+		}
+		runner.Sleep(ctx, pause)
+	}
+	r.Violate("view", "node %d: the views still differ from their queries, by %s rows", n.ID, res.Rows[0][0])
+	return nil
+}
+
+// newChanges replays the feeds of a table, of one of its plants, of a small table and of two refreshed views, beside commits of every size.
 func newChanges(r *traffic.Run) *traffic.Work {
-	const ids = 12
+	const ids, viewPause = 12, 500 * time.Millisecond
 	plant, _, _ := r.Fleet.Key(0)
-	replays := []*replay{{table: "@followed", balanced: true}, {table: "@followed", balanced: true}, {table: "@followed", plant: plant}, {table: "@followed_small", balanced: true}}
+	replays := []*replay{
+		{table: "@followed", balanced: true}, {table: "@followed", balanced: true}, {table: "@followed", plant: plant}, {table: "@followed_small", balanced: true},
+		{table: "@followed_view", balanced: true}, {table: "@followed_lines", balanced: true},
+	}
 	write := func(ctx context.Context, w *traffic.Writer) {
 		pair, id, amount := w.Rand.Perm(fleet.Devices), w.Rand.IntN(ids), 1+w.Rand.IntN(9)
 		const add = "INSERT INTO %s AS f VALUES (%s, %d, %d), (%s, %[3]d, -%[4]d) ON CONFLICT (%[6]s) DO UPDATE SET n = f.n + excluded.n"
@@ -109,7 +134,10 @@ func newChanges(r *traffic.Run) *traffic.Work {
 	return &traffic.Work{
 		Schema: []string{
 			"CREATE TABLE IF NOT EXISTS @followed (" + fleet.KeyColumns + ", id bigint, n bigint, PRIMARY KEY (plant, line, device, id)) WITH (changes = '1 hour')",
-			"CREATE TABLE IF NOT EXISTS @followed_small (device text, id bigint, n bigint, PRIMARY KEY (device, id)) WITH (changes = '1 hour')"},
+			"CREATE TABLE IF NOT EXISTS @followed_small (device text, id bigint, n bigint, PRIMARY KEY (device, id)) WITH (changes = '1 hour')",
+			"CREATE MATERIALIZED VIEW IF NOT EXISTS @followed_view WITH (refresh = '250ms') AS SELECT * FROM @followed WHERE n <> 0",
+			"CREATE MATERIALIZED VIEW IF NOT EXISTS @followed_lines WITH (refresh = '100ms') AS SELECT line AS device, id, sum(n) AS n FROM @followed GROUP BY 1, 2"},
+		Prepare: func(ctx context.Context) error { return awaitViews(ctx, r, r.Nodes[0], viewPause) },
 		Clients: []traffic.Client{{Copies: 4, Pause: 60 * time.Millisecond, Step: write}, {Copies: len(replays), Pause: 200 * time.Millisecond, Step: follow}},
 		Audit: func(ctx context.Context, n *traffic.Node) error {
 			for _, p := range replays {
@@ -117,7 +145,7 @@ func newChanges(r *traffic.Run) *traffic.Work {
 					return err
 				}
 			}
-			return nil
+			return awaitViews(ctx, r, n, viewPause)
 		},
 		Needs: []string{"followed write", "changes replayed"},
 	}

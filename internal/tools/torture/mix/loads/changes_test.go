@@ -27,3 +27,15 @@ func TestAFeedThatDiffersFromItsTableIsCaught(t *testing.T) {
 		mixtest.Expect(&s.History, t, name, c.want)
 	}
 }
+
+func TestAViewThatNeverCatchesUpIsCaught(t *testing.T) {
+	for behind, want := range map[string]string{"0": "", "3": "view"} {
+		s := mixtest.NewStandIn(t)
+		s.On("refreshed_views", "2", "0")
+		s.On("AS behind", "5", behind)
+		if err := awaitViews(t.Context(), s.Run, s.Nodes[0], 0); err != nil {
+			t.Fatal(err)
+		}
+		mixtest.Expect(&s.History, t, behind, want)
+	}
+}

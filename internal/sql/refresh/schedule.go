@@ -1,0 +1,111 @@
+package refresh
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
+)
+
+const (
+	// Period is how often a node looks whether it is the one to refresh, and which views there are.
+	Period = 200 * time.Millisecond
+	// A refresh that has failed is tried again after retryAfter at most.
+	retryAfter = time.Second
+)
+
+// Schedule refreshes each view as often as it asks, for as long as the node is the one to.
+type Schedule struct {
+	*Refresher
+	IsElected func() bool
+	Log       *slog.Logger
+	// These count attempts.
+	Refreshes, Failures atomic.Uint64
+
+	// running has a *turn as a key for each view.
+	running sync.Map
+}
+
+// turn is the refreshing of one view at one pace.
+type turn struct {
+	every time.Duration
+	stop  context.CancelFunc
+	// dueAt is the uptime at which the refresh that follows the last good one was to begin.
+	dueAt atomic.Int64
+}
+
+// Lag returns by how much the most overdue of this node's views is behind.
+func (s *Schedule) Lag() (lag time.Duration) {
+	for key := range s.running.Range {
+		lag = max(lag, wait.Uptime()-time.Duration(key.(*turn).dueAt.Load()))
+	}
+	return lag
+}
+
+// Run returns once there are no views, the node is no longer elected, or ctx has ended. No view waits for another.
+func (s *Schedule) Run(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	var all sync.WaitGroup
+	defer all.Wait()
+	defer stop()
+	turns := map[catalog.TableID]*turn{}
+	for views := s.Schema.Catalog().RefreshedViews(); len(views) > 0 && s.IsElected(); views = s.Schema.Catalog().RefreshedViews() {
+		next := make(map[catalog.TableID]*turn, len(views))
+		for _, view := range views {
+			if t := turns[view.ID]; t != nil && t.every == view.Refresh.Every {
+				next[view.ID] = t
+				delete(turns, view.ID)
+				continue
+			}
+			own, stop := context.WithCancel(ctx)
+			t := &turn{every: view.Refresh.Every, stop: stop}
+			next[view.ID] = t
+			all.Go(func() { s.repeat(own, t, view) })
+		}
+		for _, t := range turns {
+			t.stop()
+		}
+		if turns = next; !wait.Tick(ctx, Period) {
+			break
+		}
+	}
+	return nil
+}
+
+func (s *Schedule) repeat(ctx context.Context, t *turn, view *catalog.View) {
+	t.dueAt.Store(int64(wait.Uptime()))
+	s.running.Store(t, nil)
+	defer s.running.Delete(t)
+	v, failing := &viewRefresher{Refresher: s.Refresher, id: view.ID}, false
+	for {
+		began, task := wait.Uptime(), s.CPU.Start(ctx, User)
+		err := v.refresh(backend.Afresh(task), false)
+		task.Pause()
+		pause := t.every
+		switch s.Refreshes.Add(1); {
+		case ctx.Err() != nil:
+			return
+		case err == nil:
+			failing = false
+			t.dueAt.Store(int64(began + t.every))
+		case isOvertaken(err), errors.Is(err, ErrDropped):
+			pause = min(pause, Period)
+		default:
+			if s.Failures.Add(1); !failing {
+				s.Log.Warn("a materialized view cannot be refreshed, and keeps its rows", "view", view.Name, "error", err)
+			}
+			failing, pause = true, min(pause, retryAfter)
+		}
+		// A view that takes longer than its period still leaves the cluster some rest.
+		took := wait.Uptime() - began
+		if !wait.Sleep(ctx, max(pause-took, min(took/4, Period))) {
+			return
+		}
+	}
+}

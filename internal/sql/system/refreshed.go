@@ -1,0 +1,51 @@
+package system
+
+import (
+	"time"
+
+	"shoal/internal/sql/settings"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
+)
+
+// refreshedRow is a row of shoal.refreshed_views.
+type refreshedRow struct {
+	*catalog.View
+	catalog.RefreshState
+	now int64
+}
+
+func refreshedViews() *View {
+	// ifRefreshed is a column that is NULL until the view has been.
+	ifRefreshed := func(name string, t types.Type, get func(refreshedRow) types.Value) field[refreshedRow] {
+		return field[refreshedRow]{name, t, func(r refreshedRow) types.Value {
+			if r.At == 0 {
+				return types.Null()
+			}
+			return get(r)
+		}}
+	}
+	view := newView(catalog.ReadRole, func(s Session) (list []refreshedRow, _ error) {
+		for _, view := range s.Catalog().RefreshedViews() {
+			state, err := s.RefreshState(view)
+			if err != nil {
+				return nil, err
+			}
+			list = append(list, refreshedRow{view, state, s.Clock()})
+		}
+		return list, nil
+	},
+		text("name", func(r refreshedRow) string { return r.Name }),
+		text("refresh", func(r refreshedRow) string { return settings.FormatRetention(r.Refresh.Every) }),
+		text("changes", func(r refreshedRow) string { return settings.FormatRetention(r.Refresh.Rows.Feed.Period) }),
+		ifRefreshed("refreshed_at", types.Timestamptz, func(r refreshedRow) types.Value { return types.NewTimestamp(r.At) }),
+		ifRefreshed("lag_seconds", types.Float8, func(r refreshedRow) types.Value { return types.NewFloat(float64(max(r.now-r.At, 0)) / 1e6) }),
+		ifRefreshed("duration_ms", types.Float8, func(r refreshedRow) types.Value { return types.NewFloat(float64(r.Took) / float64(time.Millisecond)) }),
+		ifRefreshed("rows", types.Int8, func(r refreshedRow) types.Value { return types.NewInt(r.Rows) }),
+		id("node_id", func(r refreshedRow) topology.NodeID { return r.Node }),
+		optional("error", func(r refreshedRow) string { return r.Failure }),
+	)
+	view.ShowsCatalog = true
+	return view
+}
