@@ -16,7 +16,6 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
-	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
 
@@ -43,7 +42,7 @@ type feedCall struct {
 	*feedPlan
 	feed.Feed
 	// after is where the next page starts, unless the present rows come first.
-	after       topology.Stamp
+	after       feed.Position
 	fromPresent bool
 	patience    time.Duration
 	follows     bool
@@ -60,14 +59,14 @@ func (x *execution) withChanges(p *program, held *memory.Reservation) (_ *progra
 			return nil, err
 		}
 	}
-	call, page := x.feed, feed.Page{Through: x.snapshot.Stamp}
+	call, page := x.feed, feed.Page{End: feed.PositionOf(x.snapshot)}
 	if call.fromPresent {
 		call.fromPresent, p = false, call.present
-		x.args = append(x.args, types.NewText(call.Position(page.Through)), call.plant())
+		x.args = append(x.args, types.NewText(call.Format(page.End)), call.plant())
 	} else if page, err = x.awaitChanges(call); err != nil {
 		return nil, err
 	}
-	call.after = page.Through
+	call.after = page.End
 	if call.rows, err = call.Rows(page); err != nil {
 		return nil, err
 	}
@@ -111,6 +110,8 @@ func (x *execution) callFeed(p *feedPlan) (*feedCall, error) {
 		return nil, sqlstate.Errorf(pgerrcode.InvalidParameterValue, "wait cannot be negative, nor 0 with follow")
 	case call.patience > 0 && (t.snapshot.Catalog != nil || t.HasWork()) && (call.follows || !call.fromPresent):
 		return nil, sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "shoal.changes cannot wait in a transaction that has changed something, or is above READ COMMITTED; commit first, or give no wait")
+	case !call.fromPresent && args[bind.FeedAfter].Text() == "now":
+		call.after = feed.PositionOf(x.snapshot)
 	case !call.fromPresent:
 		call.after, err = call.Parse(args[bind.FeedAfter].Text())
 	}
@@ -157,7 +158,7 @@ func (x *execution) awaitChanges(call *feedCall) (feed.Page, error) {
 		if call.follows {
 			return page, errFeedRedefined(call)
 		}
-		return feed.Page{Through: call.after}, nil
+		return feed.Page{End: call.after}, nil
 	}
 	x.moveTo(page.Snapshot)
 	return page, x.authorize(x.role)
@@ -172,7 +173,7 @@ func (x *execution) moveTo(snapshot backend.Snapshot) {
 
 func errFeedRedefined(call *feedCall) error {
 	err := sqlstate.Errorf(sqlstate.Conflict, "a table or view was altered while its changes were being followed")
-	err.Hint = "Run the statement again with after => '" + call.Position(call.after) + "'."
+	err.Hint = "Run the statement again with after => '" + call.Format(call.after) + "'."
 	return err
 }
 

@@ -261,6 +261,39 @@ func TestAPositionEndsWhenItsFeedMayHaveMissedAChange(t *testing.T) {
 	}
 }
 
+func TestAPositionThatARestartHasPutInDoubtIsRefused(t *testing.T) {
+	for _, wait := range []string{"", ", wait => '1 ms'"} {
+		c := sqltest.New(t)
+		s := c.Session(t)
+		s.Must(ordersWithFeed + "; ALTER TABLE equipment SET (changes = '1h')")
+		earlier, untouched := follow(t, s, "orders", wait), follow(t, s, "equipment", wait)
+		before, err := c.Snapshot(t.Context())
+		noError(t, err)
+		s.Must("DELETE FROM orders WHERE id = 1")
+		during := follow(t, s, "orders", wait)
+		during.next()
+		untouched.next()
+		s.Must("INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)")
+		c.Doubt(before.Stamp, before.Stamp+1)
+
+		_, err = during.try()
+		expectMessage(t, err, "restarted", "a position of that moment")
+		same(t, "", untouched.next())
+		same(t, "-1|p1|l|d|1|open", earlier.next())
+		// That change's position is from a later read.
+		same(t, "", earlier.next())
+	}
+}
+
+func TestAReaderCanStartFromNow(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must(ordersWithFeed)
+	f := follow(t, s, "orders", "")
+	f.position = "'" + s.Must("SELECT position FROM shoal.changes('orders', 'now')").String() + "'"
+	s.Must("DELETE FROM orders WHERE id = 1")
+	same(t, "-1|p1|l|d|1|open", f.next())
+}
+
 // lateCluster is ahead of a cluster's time.
 type lateCluster struct {
 	*sqltest.Cluster

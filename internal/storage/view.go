@@ -35,6 +35,8 @@ type Read struct {
 	Known map[command.RequestID]command.Decision
 	// Task, if set, yields between archived blocks, of which one read may need any number.
 	Task *cpu.Task
+	// Uncertain may be nil.
+	Uncertain scan.Uncertain
 	// sealing admits the stamp of the range's cut, however old that is. The view then lacks the sensors that have left memory.
 	sealing bool
 }
@@ -43,12 +45,13 @@ type Read struct {
 // split or merged. If the range is dropped, it stays right or fails with ErrRetired.
 type View struct {
 	pin
-	store    *Store
-	contents *contents
-	task     *cpu.Task
-	known    map[command.RequestID]command.Decision
-	scope    scan.Scope
-	sealing  bool
+	store     *Store
+	contents  *contents
+	task      *cpu.Task
+	known     map[command.RequestID]command.Decision
+	scope     scan.Scope
+	uncertain scan.Uncertain
+	sealing   bool
 	// flattenings is from before contents.
 	flattenings *flatteningLink
 	source      *Range
@@ -100,7 +103,7 @@ func (r *Range) Open(read Read) (*View, error) {
 		return nil, err
 	}
 	v.store, v.known, v.task, v.blocks.view = s, read.Known, read.Task, v
-	v.sealing = read.sealing
+	v.sealing, v.uncertain = read.sealing, read.Uncertain
 	v.source, v.lacksBlocks = r, !r.history.Complete() && !IsMigrated(r)
 	v.flattenings = s.flattenings.end.Load()
 	v.contents, v.whole, v.rangeSpan, v.prefetched = r.published.Load(), read.Span == r.span, r.span, 0
@@ -119,7 +122,7 @@ func (r *Range) Open(read Read) (*View, error) {
 // Close ends the view. It must be called once, and nothing may be used after it.
 func (v *View) Close() {
 	v.blocks.release()
-	v.texts = textReader{}
+	v.texts, v.uncertain = textReader{}, nil
 	v.store.pins.remove(&v.pin)
 	v.store, v.contents, v.known, v.blocks.target = nil, nil, nil, target{}
 	v.source, v.next, v.task, v.scope, v.flattenings = nil, nil, nil, nil, nil

@@ -37,6 +37,12 @@ func (c *changer) WillLog(table catalog.TableID, device keys.Key, stamp topology
 	}
 }
 
+func (b *batch) EachUncertain(visit func(after, through topology.Stamp)) {
+	if u := b.view.uncertain; u != nil {
+		u.EachUncertain(visit)
+	}
+}
+
 func (b *batch) Changes(table catalog.TableID, after topology.Stamp, visit func(scan.Change) bool) error {
 	v, index := b.view, &b.group.Log
 	if err := v.checkTable(table); err != nil || !slices.Contains(v.contents.tables, keyspace.LogTable(table)) {

@@ -8,9 +8,17 @@ import (
 
 // ChangeBatch is a Batch that can read a table's log of changes.
 type ChangeBatch interface {
+	Uncertain
 	// Changes visits those stamped above after, in no order, and a few of them twice. If visit returns false, it wants no
 	// later change of that device, but may still get some. A Change is valid only during its visit.
 	Changes(table catalog.TableID, after topology.Stamp, visit func(Change) bool) error
+}
+
+// Uncertain knows the stamps at which a read of a range may have missed a write that has since kept a stamp among them.
+// Only restarts of most of its voters leave any, and no read is answered at them afterwards.
+type Uncertain interface {
+	// EachUncertain visits each run of them: those above after, up to through.
+	EachUncertain(visit func(after, through topology.Stamp))
 }
 
 // Change is all that the commits of one stamp did to one row.

@@ -97,6 +97,15 @@ func (l *Local) IsUncertain(at topology.Stamp) bool {
 	return uncertain != nil && uncertain.Contains(at)
 }
 
+// EachUncertain visits the runs of stamps that are Lost: those above after, up to through.
+func (l *Local) EachUncertain(visit func(after, through topology.Stamp)) {
+	if uncertain := l.uncertain.Load(); uncertain != nil {
+		for _, run := range *uncertain {
+			visit(run.after, run.through)
+		}
+	}
+}
+
 // Unpin ends a Pin that returned Readable.
 func (l *Local) Unpin() { l.pins.RUnlock() }
 

@@ -194,7 +194,7 @@ func (srv *Server) openView(at held, asked *protocol.Query, decisions map[comman
 	switch at.local.Pin(asked.Stamp) {
 	case replica.Readable:
 		defer at.local.Unpin()
-		return srv.config.Open(at.local.Data, storage.Read{Span: at.span, Stamp: asked.Stamp, Known: decisions, Task: task})
+		return srv.config.Open(at.local.Data, storage.Read{Span: at.span, Stamp: asked.Stamp, Known: decisions, Task: task, Uncertain: at.local})
 	case replica.Behind:
 		return nil, errBehind
 	case replica.TooOld:

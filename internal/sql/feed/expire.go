@@ -94,7 +94,7 @@ func (e *Expirer) free(ctx context.Context, log Log, p *progress) error {
 		} else if !table.Feed.IsOn() {
 			freed = snapshot.Stamp
 		}
-		page, err := readLog(ctx, e.Reader, snapshot, log.Table, []keys.Span{log.Span}, p.through, freed, pageBytes)
+		page, err := readLog(ctx, e.Reader, snapshot, log.Table, []keys.Span{log.Span}, Position{p.through, snapshot.Stamp}, freed, pageBytes)
 		if err != nil {
 			return err
 		}
@@ -107,7 +107,7 @@ func (e *Expirer) free(ctx context.Context, log Log, p *progress) error {
 				return err
 			}
 		}
-		if p.through = max(p.through, page.Through); p.through >= freed {
+		if p.through = max(p.through, page.End.Stamp); p.through >= freed {
 			return nil
 		}
 	}

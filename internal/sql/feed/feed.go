@@ -9,11 +9,11 @@ package feed
 import (
 	"fmt"
 	"hash/crc32"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/settings"
 	"shoal/internal/values/catalog"
@@ -38,27 +38,41 @@ func Of(c *catalog.Catalog, table *catalog.Table, plants catalog.Plants) Feed {
 	return Feed{table, plants, crc32.ChecksumIEEE(identity)}
 }
 
-// Position returns the text of a stamp. Those of one feed sort as their stamps do.
-func (f Feed) Position(stamp topology.Stamp) string {
-	return fmt.Sprintf("%016x-%08x", uint64(stamp), f.tag)
+// Position says that a reader has all the changes up to Stamp, as a snapshot at ReadAt showed them. The zero Position has none.
+type Position struct{ Stamp, ReadAt topology.Stamp }
+
+// PositionOf returns that of a reader who has all of a snapshot.
+func PositionOf(s backend.Snapshot) Position { return Position{s.Stamp, s.Stamp} }
+
+// Format returns the text of a position. Those that one reader gets sort in their order.
+func (f Feed) Format(p Position) string {
+	return fmt.Sprintf("%016x-%08x-%x", uint64(p.Stamp), f.tag, uint64(p.ReadAt-p.Stamp))
 }
 
 const startAgain = "Call shoal.changes with after => NULL, put its rows in the place of what you have, and go on from their position."
 
-// Parse undoes Position.
-func (f Feed) Parse(position string) (topology.Stamp, error) {
-	first, second, _ := strings.Cut(strings.TrimSpace(position), "-")
-	stamp, badStamp := strconv.ParseUint(first, 16, 63)
-	tag, badTag := strconv.ParseUint(second, 16, 32)
-	switch {
-	case badStamp != nil || badTag != nil || len(first) != 16 || len(second) != 8:
-		err := sqlstate.Errorf(pgerrcode.InvalidParameterValue, "%.80q is not a position", position)
-		err.Hint = "Give the position of the last row that shoal.changes returned, or NULL to start with the present rows."
-		return 0, err
-	case uint32(tag) != f.tag:
-		return 0, f.errEnded()
+// Parse undoes Format.
+func (f Feed) Parse(text string) (Position, error) {
+	text = strings.TrimSpace(text)
+	var stamp, later topology.Stamp
+	given := f
+	_, err := fmt.Sscanf(text, "%16x-%8x-%x", &stamp, &given.tag, &later)
+	switch p := (Position{stamp, stamp + later}); {
+	case err != nil || p.ReadAt < stamp || given.Format(p) != text:
+		err := sqlstate.Errorf(pgerrcode.InvalidParameterValue, "%.80q is not a position", text)
+		err.Hint = "Give the position of the last row that shoal.changes returned, NULL to start with the present rows, or 'now' to start without them."
+		return p, err
+	case given.tag != f.tag:
+		return p, f.errEnded()
+	default:
+		return p, nil
 	}
-	return topology.Stamp(stamp), nil
+}
+
+func errDoubted() error {
+	err := sqlstate.Errorf(sqlstate.SnapshotTooOld, "the position may have missed a change that was under way when most of a range's nodes restarted")
+	err.Hint = startAgain + " Or go on from an earlier position, and get some changes twice."
+	return err
 }
 
 func (f Feed) errEnded() error {

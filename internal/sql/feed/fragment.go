@@ -46,9 +46,47 @@ type excerpt struct {
 	table     catalog.TableID
 	from, end place
 	room      int
+	// readAt is the oldest snapshot from which a reader's position is.
+	readAt topology.Stamp
 
 	changes []scan.Change
 	bytes   int
+	doubts  doubts
+}
+
+// doubt says that a read at a stamp up to through may have missed a change that has the stamp first.
+type doubt struct{ first, through topology.Stamp }
+
+type doubts []doubt
+
+// touch reports whether a position may lack a change.
+func (all doubts) touch(p Position) bool {
+	return slices.ContainsFunc(all, func(d doubt) bool { return d.first <= p.Stamp && p.ReadAt <= d.through })
+}
+
+func (all doubts) with(d doubt) doubts {
+	i := slices.IndexFunc(all, func(other doubt) bool { return other.through == d.through })
+	if i < 0 {
+		return append(all, d)
+	}
+	all[i].first = min(all[i].first, d.first)
+	return all
+}
+
+// findDoubts looks for the changes that have uncertain stamps. A restart that caught no write to the table thus ends no position.
+func (e *excerpt) findDoubts(batch scan.ChangeBatch) (err error) {
+	batch.EachUncertain(func(after, through topology.Stamp) {
+		if through < e.readAt || err != nil {
+			return
+		}
+		err = batch.Changes(e.table, after, func(c scan.Change) bool {
+			if c.Stamp <= through {
+				e.doubts = e.doubts.with(doubt{c.Stamp, through})
+			}
+			return false
+		})
+	})
+	return err
 }
 
 func sizeOf(c *scan.Change) int {
@@ -89,11 +127,16 @@ func (e *excerpt) trim() {
 	}
 }
 
-func (e *excerpt) appendRequest(dst []byte) []byte {
-	return wire.AppendUint(e.end.append(e.from.append(wire.AppendUint(dst, e.table))), e.room)
+// appendRequest asks each replica for no more than some room.
+func (e *excerpt) appendRequest(dst []byte, room int) []byte {
+	return wire.AppendUint(wire.AppendUint(e.end.append(e.from.append(wire.AppendUint(dst, e.table))), room), e.readAt)
 }
 
 func (e *excerpt) appendResult(dst []byte) []byte {
+	dst = wire.AppendUint(dst, len(e.doubts))
+	for _, d := range e.doubts {
+		dst = wire.AppendUint(wire.AppendUint(dst, d.first), d.through)
+	}
 	dst = wire.AppendUint(e.end.append(dst), len(e.changes))
 	for i := range e.changes {
 		c := &e.changes[i]
@@ -106,6 +149,9 @@ func (e *excerpt) appendResult(dst []byte) []byte {
 func (e *excerpt) merge(results []byte) error {
 	in := wire.NewReader(results)
 	for in.Len() > 0 {
+		for range in.Count() {
+			e.doubts = e.doubts.with(doubt{topology.Stamp(in.Uint()), topology.Stamp(in.Uint())})
+		}
 		if end := readPlace(&in); end.compare(e.end) < 0 {
 			e.end = end
 		}
@@ -122,7 +168,7 @@ var errNoLog = errors.New("this store keeps no log of changes")
 // Execute is scan.Executor's for the fragment that reads a feed. It covers all its views.
 func Execute(args []byte, views []scan.View, out []byte) ([]byte, error) {
 	in := wire.NewReader(args)
-	e := excerpt{table: catalog.TableID(in.Uint()), from: readPlace(&in), end: readPlace(&in), room: int(in.Uint())}
+	e := excerpt{table: catalog.TableID(in.Uint()), from: readPlace(&in), end: readPlace(&in), room: int(in.Uint()), readAt: topology.Stamp(in.Uint())}
 	if err := in.End(); err != nil {
 		return nil, err
 	}
@@ -134,7 +180,7 @@ func Execute(args []byte, views []scan.View, out []byte) ([]byte, error) {
 			if !ok {
 				return errNoLog
 			}
-			return logged.Changes(e.table, e.from.stamp-1, add)
+			return cmp.Or(e.findDoubts(logged), logged.Changes(e.table, e.from.stamp-1, add))
 		})
 		if err != nil {
 			return nil, err

@@ -17,48 +17,72 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// pageBytes is about how much one call returns, unless a single stamp has more.
-const pageBytes = 4 << 20
+const (
+	// pageBytes is about how much one call returns, unless a single stamp has more.
+	pageBytes = 4 << 20
+	// Each replica is first asked for one part in firstShare of a page, and each later round for up to mostGrowth times as many stamps as the last.
+	firstShare, mostGrowth = 64, 16
+)
 
-// Page is all of a feed's changes from some stamp on, up to Through. Several readers may share its changes.
+// Page is all of a feed's changes from some stamp on, up to End. Several readers may share its changes.
 type Page struct {
 	// Changes are in the order of their stamps.
 	Changes []scan.Change
-	Through topology.Stamp
+	End     Position
 	// Snapshot is the one at which they were read, and nodes how many that asked.
 	Snapshot backend.Snapshot
 	nodes    int
+	doubts   doubts
 }
 
-// Read returns the first changes that a snapshot has after a stamp.
-func (f Feed) Read(ctx context.Context, reader backend.Reader, snapshot backend.Snapshot, after topology.Stamp) (Page, error) {
-	if err := f.check(snapshot.Catalog, after); err != nil {
+// Read returns the first changes that a snapshot has after a position.
+func (f Feed) Read(ctx context.Context, reader backend.Reader, snapshot backend.Snapshot, after Position) (Page, error) {
+	page, err := f.read(ctx, reader, snapshot, after)
+	if err == nil && page.doubts.touch(after) {
+		return Page{}, errDoubted()
+	}
+	return page, err
+}
+
+// read leaves the page's doubts to its caller.
+func (f Feed) read(ctx context.Context, reader backend.Reader, snapshot backend.Snapshot, after Position) (Page, error) {
+	if err := f.check(snapshot.Catalog, after.Stamp); err != nil {
 		return Page{}, err
 	}
-	if after > snapshot.Stamp {
+	if after.ReadAt > snapshot.Stamp {
 		return Page{}, sqlstate.Errorf(pgerrcode.InvalidParameterValue, "the position is later than the statement's snapshot")
 	}
 	return readLog(ctx, reader, snapshot, f.Table.ID, f.spans(), after, snapshot.Stamp, pageBytes)
 }
 
-// readLog returns the changes of some spans after one stamp, up to another or to where they fill some room.
-func readLog(ctx context.Context, reader backend.Reader, snapshot backend.Snapshot, table catalog.TableID, spans []keys.Span, after, through topology.Stamp, room int) (Page, error) {
-	page, from := Page{Through: through, Snapshot: snapshot}, place{stamp: after + 1}
-	for after < page.Through && len(spans) > 0 {
-		e := excerpt{table: table, from: from, end: place{stamp: page.Through + 1}, room: room}
-		stats, err := reader.Read(ctx, &backend.Read{Snapshot: snapshot, Spans: spans, Fragment: fragment, Args: e.appendRequest(nil)}, e.merge)
+// readLog returns the changes of some spans after a position, up to a stamp or to where they fill about some room.
+//
+// No replica knows where that is, and a backlog would have each send a whole page of which little is kept. So the first round
+// asks each for a little, which tells how dense the changes are. The others ask for as many stamps as are likely to fit.
+func readLog(ctx context.Context, reader backend.Reader, snapshot backend.Snapshot, table catalog.TableID, spans []keys.Span, after Position, through topology.Stamp, room int) (Page, error) {
+	page, from := Page{Snapshot: snapshot}, place{stamp: after.Stamp + 1}
+	for bytes, share, window := 0, room/firstShare, through; from.stamp <= through && len(spans) > 0; share = room {
+		e := excerpt{table: table, from: from, end: place{stamp: min(from.stamp+window, through+1)}, room: room, readAt: after.ReadAt, doubts: page.doubts}
+		stats, err := reader.Read(ctx, &backend.Read{Snapshot: snapshot, Spans: spans, Fragment: fragment, Args: e.appendRequest(nil, share)}, e.merge)
 		if err != nil {
 			return Page{}, err
 		}
 		e.trim()
-		page.Changes, page.nodes = append(page.Changes, e.changes...), stats.Nodes
-		if len(page.Changes) == 0 || page.Changes[0].Stamp < e.end.stamp {
-			page.Changes, page.Through = page.Changes[:page.countUpTo(e.end.stamp-1)], e.end.stamp-1
-			break
+		page.Changes, page.nodes, page.doubts = append(page.Changes, e.changes...), stats.Nodes, e.doubts
+		if bytes, from = bytes+e.bytes, e.end; len(page.Changes) == 0 {
+			continue
 		}
-		// The first stamp has more than there is room for, and must come whole.
-		from, page.Through = e.end, e.end.stamp
+		switch first := page.Changes[0].Stamp; {
+		case bytes < room/2:
+			window = (from.stamp - first + 1) * topology.Stamp(min((room-bytes)/bytes, mostGrowth))
+		case first < from.stamp:
+			through = from.stamp - 1
+		default:
+			// The first stamp has more than there is room for, and must come whole.
+			through = first
+		}
 	}
+	page.Changes, page.End = page.Changes[:page.countUpTo(through)], Position{through, snapshot.Stamp}
 	return page, nil
 }
 
@@ -68,7 +92,7 @@ func (p Page) countUpTo(stamp topology.Stamp) int {
 
 // after returns the part of the page that follows a stamp.
 func (p Page) after(stamp topology.Stamp) Page {
-	p.Changes, p.Through = p.Changes[p.countUpTo(stamp):], max(p.Through, stamp)
+	p.Changes, p.End.Stamp = p.Changes[p.countUpTo(stamp):], max(p.End.Stamp, stamp)
 	return p
 }
 
@@ -85,14 +109,14 @@ func (f Feed) Rows(p Page) ([][]types.Value, error) {
 	width := OwnColumns + len(f.Table.Columns)
 	if len(p.Changes) == 0 {
 		row := make([]types.Value, width)
-		row[PositionColumn], row[DiffColumn] = types.NewText(f.Position(p.Through)), types.NewInt(0)
+		row[PositionColumn], row[DiffColumn] = types.NewText(f.Format(p.End)), types.NewInt(0)
 		return [][]types.Value{row}, nil
 	}
 	rows := make([][]types.Value, 0, len(p.Changes))
 	var stored []types.Value
 	for len(p.Changes) > 0 {
 		stamp := p.Changes[0].Stamp
-		position, count := types.NewText(f.Position(stamp)), p.countUpTo(stamp)
+		position, count := types.NewText(f.Format(Position{stamp, p.End.ReadAt})), p.countUpTo(stamp)
 		for _, diff := range [...]int64{-1, +1} {
 			for _, c := range p.Changes[:count] {
 				encoded := c.New

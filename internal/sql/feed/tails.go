@@ -41,14 +41,15 @@ type tail struct {
 	Feed
 	waiters []*waiter
 	joined  chan struct{}
-	// The feed has no change above quiet, up to through.
-	quiet, through topology.Stamp
+	// The feed has no change above quiet, up to end.
+	quiet topology.Stamp
+	end   Position
 }
 
 type waiter struct {
-	// after belongs to the tail's goroutine.
-	after topology.Stamp
-	until time.Time
+	// given is the reader's position, and after how far it is known to have no changes. That belongs to the tail's goroutine.
+	given, after Position
+	until        time.Time
 	// gone ends when the reader no longer waits.
 	gone   context.Context
 	result *wait.Future[Page]
@@ -59,20 +60,21 @@ func (f Feed) key() tailKey {
 }
 
 // Await is Feed.Read, except that it waits for some time for there to be changes. The page may be of a later snapshot.
-func (t *Tails) Await(ctx context.Context, f Feed, snapshot backend.Snapshot, after topology.Stamp, patience time.Duration, beforeWait func()) (Page, error) {
-	if patience <= 0 || !t.isAtEnd(f, after) {
+func (t *Tails) Await(ctx context.Context, f Feed, snapshot backend.Snapshot, given Position, patience time.Duration, beforeWait func()) (Page, error) {
+	after := given
+	if patience <= 0 || !t.isAtEnd(f, after.Stamp) {
 		page, err := f.Read(ctx, t.Reader, snapshot, after)
 		if err != nil || len(page.Changes) > 0 || patience <= 0 {
 			return page, err
 		}
-		after = page.Through
-	} else if err := f.check(snapshot.Catalog, after); err != nil {
+		after = page.End
+	} else if err := f.check(snapshot.Catalog, after.Stamp); err != nil {
 		return Page{}, err
 	}
 	beforeWait()
 	gone, leave := context.WithCancel(context.Background())
 	defer leave()
-	w := &waiter{after: after, until: time.Now().Add(patience), gone: gone, result: wait.NewFuture[Page]()}
+	w := &waiter{given: given, after: after, until: time.Now().Add(patience), gone: gone, result: wait.NewFuture[Page]()}
 	t.join(f, w)
 	return w.result.Get(ctx)
 }
@@ -82,7 +84,7 @@ func (t *Tails) isAtEnd(f Feed, after topology.Stamp) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	known := t.tails[f.key()]
-	return known != nil && known.quiet <= after && after <= known.through
+	return known != nil && known.quiet <= after && after <= known.end.Stamp
 }
 
 func (t *Tails) join(f Feed, w *waiter) {
@@ -93,12 +95,12 @@ func (t *Tails) join(f Feed, w *waiter) {
 		if t.tails == nil {
 			t.tails = map[tailKey]*tail{}
 		}
-		own = &tail{Feed: f, joined: make(chan struct{}, 1), quiet: w.after, through: w.after}
+		own = &tail{Feed: f, joined: make(chan struct{}, 1), quiet: w.after.Stamp, end: w.after}
 		t.tails[f.key()] = own
 		go t.follow(own)
 	}
-	if w.after >= own.quiet {
-		w.after = max(w.after, own.through)
+	if own.quiet <= w.after.Stamp && w.after.Stamp < own.end.Stamp {
+		w.after = Position{own.end.Stamp, min(w.after.ReadAt, own.end.ReadAt)}
 	}
 	own.waiters = append(own.waiters, w)
 	select {
@@ -140,26 +142,37 @@ func (t *Tails) poll(own *tail, waiting []*waiter) (_ []*waiter, pause time.Dura
 	ctx, began := context.Background(), time.Now()
 	from := waiting[0].after
 	for _, w := range waiting {
-		from = min(from, w.after)
+		from = Position{min(from.Stamp, w.after.Stamp), min(from.ReadAt, w.after.ReadAt)}
 	}
 	var page Page
 	snapshot, err := t.Reader.Snapshot(ctx)
 	if err == nil {
-		page, err = own.Read(ctx, t.Reader, snapshot, from)
+		page, err = own.read(ctx, t.Reader, snapshot, from)
 	}
 	if err == nil {
 		t.mu.Lock()
-		own.learn(from, page)
+		own.learn(from.Stamp, page)
 		t.mu.Unlock()
 	}
+	// One waiter's position may have expired, and not another's.
+	isEnded := func(p Position) bool { return snapshot.Catalog != nil && own.check(snapshot.Catalog, p.Stamp) != nil }
 	return slices.DeleteFunc(waiting, func(w *waiter) bool {
-		part := page.after(w.after)
-		// One waiter's position may have expired, and not another's.
-		retries := err != nil && snapshot.Catalog != nil && own.check(snapshot.Catalog, from) != nil && own.check(snapshot.Catalog, w.after) == nil
-		if w.after = part.Through; retries || err == nil && len(part.Changes) == 0 && began.Before(w.until) {
+		switch part := page.after(w.after.Stamp); {
+		case err != nil && (isEnded(from) && !isEnded(w.after) || backend.IsSnapshotLost(err)):
 			return false
+		case err != nil:
+			w.result.Set(Page{}, err)
+		case page.doubts.touch(w.after) && w.after != w.given:
+			w.after = w.given
+			return false
+		case page.doubts.touch(w.after):
+			w.result.Set(Page{}, errDoubted())
+		case len(part.Changes) == 0 && began.Before(w.until):
+			w.after = part.End
+			return false
+		default:
+			w.result.Set(part, nil)
 		}
-		w.result.Set(part, err)
 		return true
 	}), max(leastPause, time.Duration(page.nodes)*pausePerNode)
 }
@@ -167,8 +180,8 @@ func (t *Tails) poll(own *tail, waiting []*waiter) (_ []*waiter, pause time.Dura
 func (own *tail) learn(from topology.Stamp, page Page) {
 	if n := len(page.Changes); n > 0 {
 		own.quiet = page.Changes[n-1].Stamp
-	} else if from < own.quiet || from > own.through {
+	} else if from < own.quiet || from > own.end.Stamp || len(page.doubts) > 0 {
 		own.quiet = from
 	}
-	own.through = page.Through
+	own.end = page.End
 }

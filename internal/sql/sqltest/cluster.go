@@ -80,6 +80,13 @@ func (c *Cluster) SetPlain(plain bool) { c.executor.Plain = plain }
 // DisableIndexes keeps storage from indexing any readings by time.
 func (c *Cluster) DisableIndexes() { c.store.Indexes.SetLimit(0) }
 
+// Doubt is that of storagetest.Store.
+func (c *Cluster) Doubt(after, through topology.Stamp) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.store.Doubt(after, through)
+}
+
 // Cut makes each key the start of a range. Every range answers a read by itself.
 func (c *Cluster) Cut(starts ...keys.Key) {
 	c.mu.Lock()

@@ -29,6 +29,20 @@ type Store struct {
 	t     testing.TB
 	data  *storage.Range
 	stamp topology.Stamp
+	// uncertain has the first and last of the stamps that Doubt was given.
+	uncertain [][2]topology.Stamp
+}
+
+// Doubt makes the stamps above one, up to another, uncertain, as a restart of most of a range's voters may.
+func (s *Store) Doubt(after, through topology.Stamp) {
+	s.uncertain = append(s.uncertain, [2]topology.Stamp{after, through})
+}
+
+// EachUncertain implements scan.Uncertain.
+func (s *Store) EachUncertain(visit func(after, through topology.Stamp)) {
+	for _, run := range s.uncertain {
+		visit(run[0], run[1])
+	}
 }
 
 // New returns an empty store, which is closed when the test ends.
@@ -91,7 +105,7 @@ func (s *Store) apply(encoded []byte) command.Result {
 func (s *Store) Read(stamp topology.Stamp, spans []keys.Span, use func([]scan.View) error) error {
 	views := make([]scan.View, len(spans))
 	for i, span := range spans {
-		view, err := s.data.Open(storage.Read{Span: span, Stamp: stamp})
+		view, err := s.data.Open(storage.Read{Span: span, Stamp: stamp, Uncertain: s})
 		if err != nil {
 			return err
 		}

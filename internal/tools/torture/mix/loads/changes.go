@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"strings"
 	"sync"
 	"time"
 
@@ -41,7 +42,12 @@ func (p *replay) next(ctx context.Context, r *traffic.Run, n *traffic.Node, wait
 	}
 	res, err := r.SQL(ctx, "changes", n, `SELECT position, diff, concat(device, '/', id), coalesce(n, 0) FROM shoal.changes('%s', after => %s, wait => '%s'%s)
 		UNION ALL SELECT '%s', 1, concat(device, '/', id), n FROM %[1]s%[6]s`, p.table, after, wait, plant, inTable, where)
-	if err == nil {
+	if history.Code(err) == "72000" && strings.Contains(err.Error(), "restarted") {
+		r.Count("changes started again after restarts")
+		p.position, p.rows, p.sum = "", nil, 0
+	} else if history.Code(err) == "72000" {
+		r.Violate("feed-ended", "%s after %s, on node %d: %v", p.table, after, n.ID, err)
+	} else if err == nil {
 		r.Count("changes replayed")
 		p.judge(&r.History, fmt.Sprintf("%s%s after %s, on node %d at %v", p.table, plant, after, n.ID, r.Now()), res.Rows)
 	}

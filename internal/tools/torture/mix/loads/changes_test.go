@@ -19,6 +19,7 @@ func TestAFeedThatDiffersFromItsTableIsCaught(t *testing.T) {
 		"again":    {[]string{commit + moved, "p3 -1 a 5,p3 -1 b -5,p3 1 a 7,p3 1 b -7," + moved}, "feed"},
 		"torn":     {[]string{"p2 -1 a 5,p2 1 a 7,p3 -1 b -5,p3 1 b -7," + moved}, "feed-torn"},
 		"ghost":    {[]string{commit + "table 1 a 5,table 1 b -5"}, "feed"},
+		"ended":    {[]string{"!72000"}, "feed-ended"},
 		"back":     {[]string{"p0 0 / 0,table 1 a 5,table 1 b -5"}, "feed-order"},
 	} {
 		s := mixtest.NewStandIn(t)
