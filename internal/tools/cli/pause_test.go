@@ -94,7 +94,9 @@ func (p *pause) pass(ctx context.Context, from, to net.Conn, number int32, isReq
 		if recent = append(recent[max(0, len(recent)-len(p.text)):], buffer[:n]...); isRequest && bytes.Contains(recent, []byte(p.text)) {
 			p.paused.CompareAndSwap(0, number)
 		}
-		if p.paused.Load() == number && (!isRequest || !p.answersOnly) {
+		// What is passed on may itself bring about the pause.
+		isPaused := p.paused.Load() == number
+		if isPaused && (!isRequest || !p.answersOnly) {
 			select {
 			case <-p.woken:
 			case <-ctx.Done():
@@ -102,7 +104,7 @@ func (p *pause) pass(ctx context.Context, from, to net.Conn, number int32, isReq
 			}
 		}
 		_, _ = to.Write(buffer[:n])
-		if p.asMachine && p.paused.Load() == number && !isRequest && bytes.Contains(buffer[:n], []byte(readyForQuery)) {
+		if p.asMachine && isPaused && !isRequest && bytes.Contains(buffer[:n], []byte(readyForQuery)) {
 			return
 		} else if err != nil {
 			if p.asMachine && p.paused.Load() == number && isRequest {
