@@ -36,8 +36,8 @@ const (
 	rosterSize = -1 - iota
 	cellPageSize
 	classPageSize
+	// That of a sheet is less what its summaries have.
 	sheetSize
-	cellSheetSize
 )
 
 type cacheEntry struct {

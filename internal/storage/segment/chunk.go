@@ -84,14 +84,15 @@ func (c *chunkCoder) append(dst []byte, times []int64, values []float64, marked 
 }
 
 // read appends a chunk's readings in a window. It decodes only the batches that they lie in, if the chunk has marks.
-func (c *chunkCoder) read(dst *readings, chunk []byte, of *scan.Summary, window scan.Window) error {
+// It returns how many come before them.
+func (c *chunkCoder) read(dst *readings, chunk []byte, of *scan.Summary, window scan.Window) (before int, _ error) {
 	if of.Count < 1 || of.Count > maxCount {
-		return wire.ErrMalformed
+		return 0, wire.ErrMalformed
 	}
 	in, count := wire.NewReader(chunk), int(of.Count)
 	unit, encodedTimes, scale := in.Uint(), in.Bytes(), in.Byte()
 	if unit == 0 {
-		return wire.ErrMalformed
+		return 0, wire.ErrMalformed
 	}
 	// The ticks from first up to end are in the window.
 	var first uint64
@@ -108,7 +109,7 @@ func (c *chunkCoder) read(dst *readings, chunk []byte, of *scan.Summary, window 
 		err = c.readTicks(encodedTimes, count, skipped, end)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	ticks := c.integers
 	j := sort.Search(len(ticks), func(k int) bool { return uint64(ticks[k]) >= end })
@@ -120,13 +121,13 @@ func (c *chunkCoder) read(dst *readings, chunk []byte, of *scan.Summary, window 
 		times[k] = of.FirstTime + tick*int64(unit)
 	}
 	if i == j {
-		return in.Err()
+		return skipped*block.BatchNumbers + i, in.Err()
 	}
 	early, trend := i/block.BatchNumbers, block.OpenTrend(&in)
 	trend.Skip(&in, skipped+early)
 	trend.Read(&in, ticks[early*block.BatchNumbers:min((j+block.BatchNumbers-1)/block.BatchNumbers*block.BatchNumbers, len(ticks))])
 	block.Values(dst.values[start:], ticks[i:j], scale)
-	return in.Err()
+	return skipped*block.BatchNumbers + i, in.Err()
 }
 
 // readTicks sets the coder's integers to a chunk's times. It skips some batches, and stops with the one that reaches the tick before end.

@@ -74,8 +74,9 @@ type Reader struct {
 	ahead  int
 	coder  chunkCoder
 	merged readings
-	// cells has those that are pending.
+	// cells has those that are pending, and sum that of the chunk that was cut last.
 	cells []scan.Summary
+	sum   scan.Summary
 }
 
 // item is a part, or some times of one of its days or chunks, or the reader's cells.
@@ -208,6 +209,9 @@ func (r *Reader) Next() (Piece, error) {
 			if err := r.openCells(*x); err != nil {
 				return Piece{}, err
 			}
+		case len(next) == 1 && r.suitsCut(x):
+			r.pending = r.pending[:first]
+			return r.sumCut(*x)
 		case top == chunkLevel:
 			r.pending = r.pending[:first]
 			if piece, err := r.decode(next); err != nil || !piece.Done() {
@@ -302,7 +306,7 @@ func (r *Reader) decode(chunks []item) (Piece, error) {
 		if err != nil {
 			return Piece{}, err
 		}
-		if r.coder.read(all, chunk, &x.row.Summary, intersect(x.Window, r.query.Window)) != nil {
+		if _, err := r.coder.read(all, chunk, &x.row.Summary, intersect(x.Window, r.query.Window)); err != nil {
 			return Piece{}, errMalformed(p.Ref)
 		}
 		for _, deleted := range r.deletedIn(x) {

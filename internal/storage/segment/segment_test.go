@@ -149,11 +149,16 @@ func randomWindow(random *rand.Rand, all []reading) scan.Window {
 // near takes all that is not finite as alike.
 func near(a, b, scale float64) bool { return a-a != 0 && b-b != 0 || math.Abs(a-b) <= 1e-9*scale }
 
-func checkSummary(t *testing.T, got *scan.Summary, want []reading) {
-	var s scan.Summary
-	var size float64
-	for _, r := range want {
+func summaryOf(all []reading) (s scan.Summary) {
+	for _, r := range all {
 		block.AddReadings(&s, []int64{r.time}, []float64{r.value}, ^scan.Need(0))
+	}
+	return s
+}
+
+func checkSummary(t *testing.T, got *scan.Summary, want []reading) {
+	s, size := summaryOf(want), 0.0
+	for _, r := range want {
 		size += math.Abs(r.value)
 	}
 	same := func(a, b float64) bool { return a == b || a != a && b != b }

@@ -86,9 +86,13 @@ func (s *Sheets) Release() { clear(s.foreseen) }
 // It returns what remains to be read of them, which comes after that and is valid until the next call, and whether it had to make a sheet.
 func (s *Sheets) Read(files Files, sensor string, parts []Part, members []Member, window scan.Window, need scan.Need, out []scan.Summary) (rest []Member, made bool, err error) {
 	defer func() { clear(s.runs) }()
-	if clear(out); need&^cellFields == 0 {
+	// Queries that need about the same share their sheets.
+	switch clear(out); {
+	case need&^(scan.NeedCount|scan.NeedSum) == 0:
+		s.only = scan.NeedCount | scan.NeedSum
+	case need&^cellFields == 0:
 		s.only = cellFields
-	} else {
+	default:
 		s.only = 0
 	}
 	if made, err = s.load(files, sensor, parts, members, window); err != nil {
@@ -169,10 +173,7 @@ func (s *Sheets) cut(files Files, sensor string, r *sheetRun, members []Member, 
 	if middle == own.window {
 		return false, nil
 	}
-	key := cacheKey{r.part.ID, own.chunks.offset, sheetSize, [4]int64{all.From, middle.From, middle.To, all.To}}
-	if s.only != 0 {
-		key.size = cellSheetSize
-	}
+	key := cacheKey{r.part.ID, own.chunks.offset, sheetSize - int64(s.only), [4]int64{all.From, middle.From, middle.To, all.To}}
 	cut, err := cached(files, key, func() (*sheet, error) {
 		made = true
 		s.foresee(files, r, all, middle)

@@ -65,7 +65,7 @@ func TestSheetsGiveWhatTheReadingsDo(t *testing.T) {
 				window = scan.Window{From: floorDiv(window.From, 5*minute) * 5 * minute, To: floorDiv(window.To, minute)*minute + minute - 1}
 			}
 			var members []Member
-			held, need := random.IntN(3), []scan.Need{^scan.Need(0), cellFields}[random.IntN(2)]
+			held, need := random.IntN(3), []scan.Need{^scan.Need(0), cellFields, scan.NeedSum}[random.IntN(3)]
 			for _, id := range ids[random.IntN(len(ids)):] {
 				own, m := line[id], Member{Device: id.device, Window: window}
 				if m.Window.To = min(window.To, own[max(len(own)-1-held, 0)].time); random.IntN(50) == 0 {
@@ -82,8 +82,12 @@ func TestSheetsGiveWhatTheReadingsDo(t *testing.T) {
 					return r.time < m.Window.From || r.time > m.Window.To || !parts[r.part].Span.Contains(m.Device)
 				})
 				want = slices.CompactFunc(want, func(a, b reading) bool { return a.time == b.time })
-				if n := len(want); need == cellFields && n > 0 {
+				if n := len(want); need != ^scan.Need(0) && n > 0 {
 					sums[i].FirstTime, sums[i].First, sums[i].LastTime, sums[i].Last = want[0].time, want[0].value, want[n-1].time, want[n-1].value
+				}
+				if need == scan.NeedSum {
+					all := summaryOf(want)
+					sums[i].Min, sums[i].Max, sums[i].Spread = all.Min, all.Max, all.Spread
 				}
 				checkSummary(t, &sums[i], want)
 			}

@@ -218,7 +218,8 @@ func (w *Writer) summarize(withCells []placedRow) writtenTotals {
 		for ; len(rest) > 0 && rest[0].device == owner.device && rest[0].LastTime <= owner.LastTime; rest = rest[1:] {
 			if r := &rest[0]; isNeeded {
 				chunk.times, chunk.values = chunk.times[:0], chunk.values[:0]
-				w.frames.err = cmp.Or(w.frames.err, w.coder.read(&chunk, w.chunks[r.chunk.offset:][:r.chunk.size], &r.Summary, everyTime))
+				_, err := w.coder.read(&chunk, w.chunks[r.chunk.offset:][:r.chunk.size], &r.Summary, everyTime)
+				w.frames.err = cmp.Or(w.frames.err, err)
 				w.totals.add(chunk.times, chunk.values, r.scale)
 				w.own.add(chunk.times, chunk.values, r.scale)
 			}

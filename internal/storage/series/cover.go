@@ -317,7 +317,7 @@ func (r *Reader) findPages(f *frame, first int) {
 	}
 	for i := first; i < end; i++ {
 		if p := &c.pieces[i]; p.key.width == stepPage && p.page == nil {
-			widenPlain(c.pieces[first:end], i-first, plainSteps<<c.shift)
+			widenPlain(c.pieces[first:end], i-first, r.plainReach(f, p.window))
 		}
 	}
 	for i := first; i < end; i++ {
@@ -330,6 +330,14 @@ func (r *Reader) findPages(f *frame, first int) {
 			p.page.prefetch(f, p.window)
 		}
 	}
+}
+
+// plainReach returns how far a plain read of an edge goes on. Segments have summaries of any length, and each further edge would cost as much again.
+func (r *Reader) plainReach(f *frame, edge scan.Window) int64 {
+	if r.suitsSums(f, edge) && !r.column.cached.Load().get(f.sample()).holds(edge) {
+		return 2 * farthest
+	}
+	return plainSteps << r.coverer.shift
 }
 
 // widenPlain marks a piece plain, and its neighbours as far as a distance or a bucket page.

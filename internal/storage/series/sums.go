@@ -19,12 +19,15 @@ type sealedSums struct {
 	sums    [slots]scan.Summary
 }
 
+// sample returns a slot that stands for all that are read.
+func (f *selection) sample() Slot { return f.members[len(f.members)/2].From }
+
 // suitsSums guesses, from one slot, whether a read of many starts in segments.
 func (r *Reader) suitsSums(f *frame, window scan.Window) bool {
 	if len(f.members) < leastSums || f.need&^needEnds == 0 {
 		return false
 	}
-	slot := f.members[len(f.members)/2].From
+	slot := f.sample()
 	return window.From <= r.tile.archivedOf(slot) && r.sealed.of(slot) != never
 }
 
@@ -36,7 +39,7 @@ func (r *Reader) isColdHistory(f *frame, window scan.Window) bool {
 
 // addSums is addBlocksOf for a window in one bucket. It does nothing if the cache of blocks has the window, or should.
 func (r *Reader) addSums(f *frame, base int, window scan.Window) (done bool, _ error) {
-	sample := f.members[len(f.members)/2].From
+	sample := f.sample()
 	older, hasOlder := r.older(sample, r.visible(sample, window))
 	if !hasOlder {
 		return false, nil
