@@ -288,10 +288,15 @@ func (c *Clock) Expedite(stamp topology.Stamp) {
 
 // Pace returns the time until a busy node's next round. Where rounds are quick, that is when the
 // clock comes to a multiple of its Tempo's round, which is when writes are due.
-func (c *Clock) Pace() time.Duration {
+// A pause that holds back a client, which waits for each answer, is that of the next quicker Tempo.
+func (c *Clock) Pace(holdsBack bool) time.Duration {
+	tempo := c.Tempo()
+	if holdsBack {
+		tempo--
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.reader.untilNextRound(c.env.Now(), c.Tempo())
+	return c.reader.untilNextRound(c.env.Now(), tempo)
 }
 
 // Next guesses the first multiple of period that is at least after away, and

@@ -202,9 +202,9 @@ func (k *roleKeeper) addTo(load backend.NodeLoad) backend.NodeLoad {
 
 // beat returns the time between two batches of statements. A node with servers has no round of
 // the clock to wait for.
-func (n *Node) beat() time.Duration {
+func (n *Node) beat(holdsBack bool) time.Duration {
 	if n.router.Forwards() {
 		return 0
 	}
-	return n.clock.Pace()
+	return n.clock.Pace(holdsBack)
 }

@@ -36,8 +36,8 @@ type Config struct {
 	// Prefetch begins to take a snapshot, and calls ready when the clock has answered.
 	// Neither may block.
 	Prefetch func(ready func()) backend.SnapshotFunc
-	// Beat returns the time from one batch to the next.
-	Beat func() time.Duration
+	// Beat returns the time from one batch to the next. holdsBack says that some client has been in each of the last few dozen.
+	Beat func(holdsBack bool) time.Duration
 	// Hurry, if set, is called before a batch that finds nearly all clients waiting for answers.
 	Hurry func()
 	// Line resumes the connections that rest.
@@ -158,7 +158,7 @@ func (in *Intake) run() {
 		}
 		last = now
 		next.hurried = tempo.note(now, next.conns, int(in.engaged.Load()))
-		beat := in.config.Beat()
+		beat := in.config.Beat(tempo.bound > 0)
 		if answered := in.start(next); next.hurried {
 			timer.Reset(beat)
 			select {

@@ -23,7 +23,7 @@ import (
 func start(t *testing.T, counter *atomic.Uint64, clockAnswers bool) *Intake {
 	in, err := New(Config{
 		Line: cpu.New(2, cpu.RealRuntime()).Line(),
-		Beat: func() time.Duration { return time.Millisecond },
+		Beat: func(bool) time.Duration { return time.Millisecond },
 		Prefetch: func(ready func()) backend.SnapshotFunc {
 			stamp := topology.Stamp(counter.Load())
 			if clockAnswers {
@@ -170,6 +170,9 @@ func TestClientsThatWaitForEachAnswerAreHurriedBesideFewOtherRequests(t *testing
 				hurried++
 			}
 		}
+		if !wanted && tempo.bound != 4 {
+			t.Errorf("%d clients are known to be held back, of four", tempo.bound)
+		}
 		if wanted && hurried < 700 || !wanted && hurried > fullBeats {
 			t.Errorf("beside %d other requests in each, %d batches of 1,000 were hurried", others, hurried)
 		}
@@ -241,11 +244,12 @@ func TestADriversStepsAreForeseen(t *testing.T) {
 func TestInputThatNeedsNoSnapshotWaitsForNoBeat(t *testing.T) {
 	in, stuck, ended := start(t, new(atomic.Uint64), true), make(chan struct{}), make(chan struct{})
 	defer close(ended)
-	in.config.Beat = sync.OnceValue(func() time.Duration {
+	first := sync.OnceValue(func() time.Duration {
 		close(stuck)
 		<-ended
 		return 0
 	})
+	in.config.Beat = func(bool) time.Duration { return first() }
 	other, waiting := connect(t, in)
 	_, _ = other.Write([]byte{0})
 	_ = waiting.Rest(func() {}, true)

@@ -24,7 +24,9 @@ type tempo struct {
 	lastTalkers int
 
 	// beat counts the batches.
-	beat       uint64
+	beat uint64
+	// bound counts the clients of the last batch that had been in boundBeats before it.
+	bound      int
 	full       int
 	hurryUntil time.Time
 }
@@ -40,13 +42,14 @@ func (t *tempo) note(now time.Time, batch []*Conn, engaged int) (hurry bool) {
 		t.window, t.windowEnds, t.talkers = t.window+1, now.Add(talkWindow), 0
 	}
 	t.beat++
-	bound, hurried := 0, now.Before(t.hurryUntil)
+	hurried := now.Before(t.hurryUntil)
+	t.bound = 0
 	for _, c := range batch {
 		if c.lastBeat+1 != t.beat || hurried {
 			c.firstBeat = t.beat
 		}
 		if c.lastBeat = t.beat; c.lastBeat-c.firstBeat >= boundBeats {
-			bound++
+			t.bound++
 		}
 		if c.talkedIn != t.window {
 			c.talkedIn = t.window
@@ -55,7 +58,7 @@ func (t *tempo) note(now time.Time, batch []*Conn, engaged int) (hurry bool) {
 	}
 	// One talker may be a passing client, such as a health check.
 	t.full++
-	if 10*(engaged+1) < 9*max(t.talkers, t.lastTalkers) && 2*bound <= len(batch) {
+	if 10*(engaged+1) < 9*max(t.talkers, t.lastTalkers) && 2*t.bound <= len(batch) {
 		t.full = 0
 	}
 	if t.full >= fullBeats {
