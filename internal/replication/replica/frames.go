@@ -28,8 +28,10 @@ func (f *framer) send(node topology.NodeID, m message) { f.queue(node, m, true) 
 func (f *framer) queue(node topology.NodeID, m message, prompt bool) {
 	h := f.host
 	if node == h.node {
-		m.node = node
-		h.post(func() { h.handle(&m) })
+		// Only this copy is allocated.
+		own := m
+		own.node = node
+		h.post(func() { h.handle(&own) })
 		return
 	}
 	p := h.liveness.peer(node)

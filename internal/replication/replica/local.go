@@ -234,7 +234,8 @@ func byStartKey(a, b *replica) int {
 // build returns the replicas that were given a new Local.
 func (x *localIndex) build() (fresh []*replica) {
 	h := x.host
-	table := &localTable{byID: make(map[topology.RangeID]*Local, len(h.ordered))}
+	old, table := x.table.Load(), &localTable{byID: make(map[topology.RangeID]*Local, len(h.ordered))}
+	var added []*Local
 	for _, r := range h.ordered {
 		if !r.usable() {
 			continue
@@ -243,12 +244,16 @@ func (x *localIndex) build() (fresh []*replica) {
 			r.local = NewLocal(r.lastEntry(), r.data)
 			fresh = append(fresh, r)
 		}
-		table.byID[r.id] = r.local
-		if !r.state.desc.Span.Empty() {
-			table.bySpan = append(table.bySpan, r.local)
+		if table.byID[r.id] = r.local; old.byID[r.id] != r.local && !r.state.desc.Span.Empty() {
+			added = append(added, r.local)
 		}
 	}
-	slices.SortFunc(table.bySpan, func(a, b *Local) int { return cmp.Compare(a.Range.Span.Start, b.Range.Span.Start) })
+	// Sorting thousands at each change would hold up Raft.
+	table.bySpan = slices.DeleteFunc(slices.Clone(old.bySpan), func(l *Local) bool { return table.byID[l.Range.ID] != l })
+	for _, local := range added {
+		at := sort.Search(len(table.bySpan), func(i int) bool { return table.bySpan[i].Range.Span.Start > local.Range.Span.Start })
+		table.bySpan = slices.Insert(table.bySpan, at, local)
+	}
 	x.table.Store(table)
 	return fresh
 }

@@ -109,6 +109,7 @@ func (h *Host) Inspect(done func(Status)) {
 				status.Down = append(status.Down, p.node)
 			}
 		}
+		status.Ranges = slices.Grow(status.Ranges, len(h.ordered))
 		for _, r := range h.ordered {
 			switch {
 			case h.stopped:

@@ -44,8 +44,8 @@ const fetchLimit = 256
 // Directory is one node's cache.
 type Directory struct {
 	source Source
-	// entries are disjoint and in key order. A published slice never changes.
-	entries atomic.Pointer[[]Entry]
+	// entries are disjoint and in key order. A published slice and its entries never change. Each insert copies it, so it holds only pointers.
+	entries atomic.Pointer[[]*Entry]
 	// changing serialises the writers of entries.
 	changing sync.Mutex
 }
@@ -53,7 +53,7 @@ type Directory struct {
 // New returns an empty directory.
 func New(source Source) *Directory {
 	d := &Directory{source: source}
-	d.entries.Store(new([]Entry))
+	d.entries.Store(new([]*Entry))
 	return d
 }
 
@@ -70,12 +70,12 @@ func (d *Directory) Lookup(key keys.Key) (Entry, bool) {
 func (d *Directory) Nearest(key keys.Key) Entry {
 	entries := *d.entries.Load()
 	if later := from(entries, key); len(later) > 0 {
-		return later[0]
+		return *later[0]
 	}
 	if len(entries) == 0 {
 		return Entry{}
 	}
-	return entries[len(entries)-1]
+	return *entries[len(entries)-1]
 }
 
 // Overlapping yields, in key order, the cached entries that overlap span. There
@@ -83,7 +83,7 @@ func (d *Directory) Nearest(key keys.Key) Entry {
 func (d *Directory) Overlapping(span keys.Span) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		for _, entry := range from(*d.entries.Load(), span.Start) {
-			if entry.Span.Start >= span.End || !yield(entry) {
+			if entry.Span.Start >= span.End || !yield(*entry) {
 				return
 			}
 		}
@@ -91,7 +91,7 @@ func (d *Directory) Overlapping(span keys.Span) iter.Seq[Entry] {
 }
 
 // from returns the entries that end above key.
-func from(entries []Entry, key keys.Key) []Entry {
+func from(entries []*Entry, key keys.Key) []*Entry {
 	return entries[sort.Search(len(entries), func(i int) bool { return entries[i].Span.End > key }):]
 }
 
@@ -159,11 +159,11 @@ func (d *Directory) insert(described *topology.Range) {
 	defer d.changing.Unlock()
 
 	old := *d.entries.Load()
-	entries := make([]Entry, 0, len(old)+2)
+	entries := make([]*Entry, 0, len(old)+2)
 	keep := func(entry Entry, within keys.Span) {
 		entry.Span = entry.Span.Intersect(within)
 		if !entry.Span.Empty() {
-			entries = append(entries, entry)
+			entries = append(entries, &entry)
 		}
 	}
 	first := len(old) - len(from(old, described.Span.Start))
@@ -173,10 +173,10 @@ func (d *Directory) insert(described *topology.Range) {
 	// The Span of added is the part that has not been placed yet.
 	added := Entry{Span: described.Span, Range: described, leader: new(atomic.Uint32)}
 	for ; len(rest) > 0 && rest[0].Span.Start < described.Span.End; rest = rest[1:] {
-		entry := rest[0]
+		entry := *rest[0]
 		if entry.Range.Generation >= described.Generation {
 			keep(added, keys.Span{End: entry.Span.Start})
-			entries = append(entries, entry)
+			entries = append(entries, rest[0])
 			added.Span.Start = entry.Span.End
 			continue
 		}
