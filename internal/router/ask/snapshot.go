@@ -163,6 +163,7 @@ func (a *Asker) ReadClock(ctx context.Context) (clock.Reading, error) {
 
 // ReadClockFor reads the clock for a node whose request has arrived. It soon gives up, since that node has others to ask.
 func (a *Asker) ReadClockFor(ctx context.Context) (clock.Reading, error) {
+	defer a.charge(ctx, waits.Clock, a.now())
 	reading, err := within(ctx, a, deadline.ForwardLimit, a.config.Clock.Read)
 	if sqlstate.Is(err, sqlstate.Overloaded) {
 		return reading, protocol.ErrCutOff

@@ -62,7 +62,8 @@ func (*servers) Cut(r *Read, spans []keys.Span) {
 
 func (s *servers) Pick(r *Read) Choice {
 	choice := s.pick(r.Request, r.key(), !r.Query.Heavy)
-	choice.Timed, choice.Closing = !r.Query.Heavy, usualClosing
+	// The hedge allows for half the usual delay again, or for a wait for the stamp, but not for both.
+	choice.Timed, choice.Closing = !r.Query.Heavy, max(usualClosing-s.Peers.UsualDelay()/4, 0)
 	return choice
 }
 

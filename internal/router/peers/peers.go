@@ -98,11 +98,16 @@ func (p Peer) Cost(now, work time.Duration) time.Duration {
 	return time.Duration(float64(waiting) * math.Exp(busyAversion*p.busyAt(now)))
 }
 
+// UsualDelay returns how long light reads have lately taken, besides their work.
+func (t *Table) UsualDelay() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.usualDelay
+}
+
 // UsualCost is Cost for a node that may be asked seldom. What is known of it fades to the usual delay, and not to none.
 func (t *Table) UsualCost(p Peer, now time.Duration) time.Duration {
-	t.mutex.Lock()
-	usual := t.usualDelay
-	t.mutex.Unlock()
+	usual := t.UsualDelay()
 	p.delay, p.sampled = usual+(p.delay-usual)>>p.halfLives(now), now
 	return p.Cost(now, 0)
 }

@@ -142,7 +142,11 @@ func (n *Node) dealRoles() upkeep.Job {
 			// Another node has dealt since.
 			dealer = roles.Dealer{Options: roles.Options{Copies: n.config.StandingCopies, LeastShares: n.config.StandingShares}}
 		}
-		facts := roles.Facts{Nodes: n.stayingNodes(view), Room: n.memoryForCopies().Room(), Ranges: func() []roles.Placed { return n.placeRanges(ctx) }}
+		cells := cellsOrNodes(n.nodes())
+		facts := roles.Facts{
+			Nodes: n.stayingNodes(view), Room: n.memoryForCopies().Room(),
+			Cell: func(id topology.NodeID) int { return int(cells[id]) }, Ranges: func() []roles.Placed { return n.placeRanges(ctx, cells) },
+		}
 		if last = dealer.Deal(wait.Uptime(), facts, former); reflect.DeepEqual(last, former) {
 			return nil
 		}
@@ -154,18 +158,21 @@ func (n *Node) dealRoles() upkeep.Job {
 	}}
 }
 
-// placeRanges counts each node as a cell in a cluster that has none.
-func (n *Node) placeRanges(ctx context.Context) (placed []roles.Placed) {
-	if n.directory.Refresh(ctx, keys.Span{Start: keys.Min, End: keys.Max}) != nil {
-		return nil
-	}
-	nodes := n.nodes()
+// cellsOrNodes counts each node as a cell in a cluster that has none.
+func cellsOrNodes(nodes []backend.NodeStatus) map[topology.NodeID]policy.Cell {
 	cells := policy.AssignCells(nodes)
 	if cells == nil {
 		cells = map[topology.NodeID]policy.Cell{}
 		for i := range nodes {
 			cells[nodes[i].ID] = policy.Cell(i)
 		}
+	}
+	return cells
+}
+
+func (n *Node) placeRanges(ctx context.Context, cells map[topology.NodeID]policy.Cell) (placed []roles.Placed) {
+	if n.directory.Refresh(ctx, keys.Span{Start: keys.Min, End: keys.Max}) != nil {
+		return nil
 	}
 	for entry := range n.directory.Overlapping(keys.Span{Start: keys.Min, End: keys.Max}) {
 		placed = append(placed, roles.Placed{Start: entry.Span.Start, Cell: int(policy.MainCell(entry.Range, cells))})

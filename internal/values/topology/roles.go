@@ -28,16 +28,20 @@ type Team struct {
 // Shares divides the keys. It is in key order.
 type Shares []ShareStart
 
-// ShareStart says that the keys from Start up to the next ShareStart are in the Nth share.
+// ShareStart says that the keys from Start up to the next ShareStart are in the Nth share. If Next differs, they
+// are about to change shares, and its servers are loading them.
 type ShareStart struct {
-	Start keys.Key
-	Nth   int
+	Start     keys.Key
+	Nth, Next int
 }
 
-// Of returns a key's share. Keys before the first ShareStart are in share 0.
-func (s Shares) Of(key keys.Key) int {
+// At returns the ShareStart that holds for a key. Keys before the first are in share 0.
+func (s Shares) At(key keys.Key) ShareStart {
 	if after := sort.Search(len(s), func(i int) bool { return s[i].Start > key }); after > 0 {
-		return s[after-1].Nth
+		return s[after-1]
 	}
-	return 0
+	return ShareStart{}
 }
+
+// Of returns a key's share.
+func (s Shares) Of(key keys.Key) int { return s.At(key).Nth }

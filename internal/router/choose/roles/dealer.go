@@ -20,6 +20,8 @@ const (
 	DirectLimit = 16
 	// CrowdLimit is the number of nodes above which whatever all of them fall back on is buried, and stays so. They then keep to their servers and relays.
 	CrowdLimit = 128
+	// Every stepEvery, one range in followOneIn may begin to change shares.
+	stepEvery, followOneIn = 20 * time.Second, 24
 )
 
 // Options are the operator's.
@@ -40,6 +42,8 @@ type Placed struct {
 type Facts struct {
 	// Nodes is in order of id.
 	Nodes []backend.NodeStatus
+	// Cell returns a node's. It may be nil.
+	Cell func(topology.NodeID) int
 	// Room is for how many sensors a server is taken to have memory.
 	Room int64
 	// Ranges lists them in key order. It is called only for copies, and returns none if it cannot tell.
@@ -50,6 +54,8 @@ type Facts struct {
 type Dealer struct {
 	Options
 	shares shareCount
+	// steppedAt is when ranges last changed shares.
+	steppedAt time.Duration
 	// teams is nil before the first table.
 	teams map[string]*teamSize
 }
@@ -72,10 +78,10 @@ func (d *Dealer) Deal(now time.Duration, facts Facts, former *topology.Roles) *t
 	if d.teams == nil {
 		d.adopt(now, former)
 	}
-	zones, before := survey(staying), d.shares.value
+	zones, before := survey(staying, facts.Cell), d.shares.value
 	shares := d.shares.decide(now, zones, d.Options, facts.Room)
 	if shares > 0 {
-		if table.Shares = dealShares(facts.Ranges(), shares); table.Shares == nil {
+		if table.Shares = d.dealShares(now, facts, former.Shares, shares != before); table.Shares == nil {
 			d.shares.value = before
 			return former
 		}
@@ -99,6 +105,7 @@ func (d *Dealer) Deal(now time.Duration, facts Facts, former *topology.Roles) *t
 // adopt takes over the numbers of another Dealer's table.
 func (d *Dealer) adopt(now time.Duration, table *topology.Roles) {
 	d.teams, d.shares.grewAt, d.shares.fittedAt, d.shares.changedAt = map[string]*teamSize{}, now, now, now-overfullFor
+	d.steppedAt = now
 	for _, team := range table.Teams {
 		d.teams[team.Zone] = &teamSize{level{team.RelaysInUse, now}, level{len(team.Servers[0]), now}}
 		if table.Shares != nil {
@@ -107,13 +114,29 @@ func (d *Dealer) adopt(now time.Duration, table *topology.Roles) {
 	}
 }
 
-// dealShares puts whole cells in a share, so that each voter feeds the servers of only one.
-func dealShares(ranges []Placed, shares int) (dealt topology.Shares) {
+// dealShares puts whole cells in a share, so that each voter feeds the servers of only one. A range that has changed cells
+// follows later, a few at a time, and is read at its new servers only once they have had a step's time to load it.
+func (d *Dealer) dealShares(now time.Duration, facts Facts, former topology.Shares, anew bool) (dealt topology.Shares) {
+	if anew = anew || former == nil; !anew && now-d.steppedAt < stepEvery {
+		return former
+	}
+	ranges := facts.Ranges()
+	mayFollow := max(len(ranges)/followOneIn, 1)
 	for _, r := range ranges {
-		if nth := r.Cell % shares; dealt == nil || dealt[len(dealt)-1].Nth != nth {
-			dealt = append(dealt, topology.ShareStart{Start: r.Start, Nth: nth})
+		at, wanted := former.At(r.Start), r.Cell%d.shares.value
+		switch at.Start = r.Start; {
+		case anew || at.Next == wanted:
+			at.Nth, at.Next = wanted, wanted
+		case at.Nth != wanted && mayFollow > 0:
+			at.Next, mayFollow = wanted, mayFollow-1
+		default:
+			at.Next = at.Nth
+		}
+		if last := len(dealt) - 1; last < 0 || dealt[last].Nth != at.Nth || dealt[last].Next != at.Next {
+			dealt = append(dealt, at)
 		}
 	}
+	d.steppedAt = now
 	return dealt
 }
 
@@ -126,6 +149,7 @@ func (d *Dealer) dealTeam(now time.Duration, z *zone, former topology.Team, shar
 	each := ceilDiv(z.serversForLoad(), lists)
 	if shares > 0 {
 		each, hold = max(each, z.serversOfShare(shares), leastCopies), copiesShrinkAfter
+		size.servers.value = max(size.servers.value, z.serversOfShare(shares))
 	}
 	each = size.servers.follow(now, each, hold)
 	inUse := size.relays.follow(now, z.relaysFor(max(each*lists, z.routers)), shrinkAfter)

@@ -34,7 +34,10 @@ type Place struct {
 }
 
 // Keeps reports whether this node should have a standing copy of a range.
-func (p *Place) Keeps(r *topology.Range) bool { return p.Shares.Of(r.Span.Start) == p.Own.Nth }
+func (p *Place) Keeps(r *topology.Range) bool {
+	at := p.Shares.At(r.Span.Start)
+	return at.Nth == p.Own.Nth || at.Next == p.Own.Nth
+}
 
 // Feeders names the same voter for all the ranges of a cell, and if it can one that is not slow, of the node's own zone.
 func (p *Place) Feeders(r *topology.Range) (best []topology.NodeID) {

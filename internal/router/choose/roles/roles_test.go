@@ -17,8 +17,10 @@ import (
 
 // crowd has two nodes on each machine, in three zones.
 type crowd struct {
-	nodes  []backend.NodeStatus
-	cells  int
+	nodes []backend.NodeStatus
+	cells int
+	// moved is added to the cell of every range.
+	moved  int
 	now    time.Duration
 	dealer Dealer
 	table  *topology.Roles
@@ -71,9 +73,9 @@ func (c *crowd) dealFor(length time.Duration) *topology.Roles {
 	const rounds = 5
 	for range rounds {
 		c.now += length / rounds
-		c.table = c.dealer.Deal(c.now, Facts{Nodes: c.nodes, Room: 420_000, Ranges: func() (ranges []Placed) {
+		c.table = c.dealer.Deal(c.now, Facts{Nodes: c.nodes, Room: 420_000, Cell: func(id topology.NodeID) int { return int((id-1)/6 + (id-1)%2<<20) }, Ranges: func() (ranges []Placed) {
 			for i := range 3 * c.cells {
-				ranges = append(ranges, Placed{keys.Key(fmt.Sprintf("%04d", i)), i % c.cells})
+				ranges = append(ranges, Placed{keys.Key(fmt.Sprintf("%04d", i)), i%c.cells + c.moved})
 			}
 			return ranges
 		}}, c.table)
@@ -227,6 +229,42 @@ func TestAZonesLossChangesNothingInTheTable(t *testing.T) {
 					t.Fatalf("node %d of %d has the plan %+v", id, len(c.nodes), plan)
 				}
 			}
+		}
+	}
+}
+
+func TestMachinesThatReturnWithoutTheirVotersBecomeNoServers(t *testing.T) {
+	c := newCrowd(180, 1).store(720_000)
+	before := c.deal()
+	for i := range c.nodes {
+		if c.nodes[i].Zone == "z2" {
+			c.nodes[i].Replicas, c.nodes[i].Sensors = 0, 0
+		}
+	}
+	if after := c.deal(); !reflect.DeepEqual(before, after) {
+		t.Errorf("the table went from %v to %v", before, after)
+	}
+}
+
+func TestRangesChangeSharesAFewAtATimeAndOnlyOnceTheirNewServersHaveHadTimeToLoad(t *testing.T) {
+	c := newCrowd(600, 1).store(1_200_000)
+	before, ranges := c.deal().Shares, 3*c.cells
+	c.moved = 1
+	for range ranges {
+		after, changed := c.dealFor(stepEvery).Shares, 0
+		for i := range ranges {
+			key := keys.Key(fmt.Sprintf("%04d", i))
+			if was := before.At(key); after.Of(key) != was.Nth {
+				if changed++; after.Of(key) != was.Next || changed > ranges/followOneIn {
+					t.Fatalf("range %d went from %v to %v, as change %d of one step", i, was, after.At(key), changed)
+				}
+			}
+		}
+		before = after
+	}
+	for i := range ranges {
+		if at := before.At(keys.Key(fmt.Sprintf("%04d", i))); at.Nth != (i%c.cells+1)%3 || at.Next != at.Nth {
+			t.Errorf("range %d ended in %v", i, at)
 		}
 	}
 }

@@ -56,12 +56,19 @@ type zone struct {
 	cores, machineCores, routing float64
 	// routers counts those that take many requests to replicas.
 	routers int
-	// machines says of each whether it is spare: it holds no data, keeps no clock, is not slow, and is up.
+	// machines says of each whether it is spare: it is not for data, keeps no clock, is not slow, and is up.
 	machines map[string]bool
 }
 
 // survey divides the nodes that are staying.
-func survey(nodes []*backend.NodeStatus) []*zone {
+func survey(nodes []*backend.NodeStatus, cell func(topology.NodeID) int) []*zone {
+	// A machine that has lost its voters by being away gets them back, if the rest of its cell has data.
+	holders := map[int]int{}
+	for _, node := range nodes {
+		if cell != nil && node.Sensors > 0 {
+			holders[cell(node.ID)]++
+		}
+	}
 	names := teamZones(nodes)
 	zones := make([]*zone, len(names))
 	for i, name := range names {
@@ -71,7 +78,8 @@ func survey(nodes []*backend.NodeStatus) []*zone {
 		z := zones[teamOf(node.Node, names)]
 		if z.users = append(z.users, node); node.Zone == z.name || len(names) == 1 && z.name == "" {
 			spare, known := z.machines[node.Machine]
-			z.machines[node.Machine] = (spare || !known) && node.Replicas == 0 && !node.Keeper && !node.Slow && node.State != backend.NodeDead
+			forData := node.Replicas > 0 || cell != nil && holders[cell(node.ID)] > 1
+			z.machines[node.Machine] = (spare || !known) && !forData && !node.Keeper && !node.Slow && node.State != backend.NodeDead
 			z.members = append(z.members, node)
 		}
 	}
