@@ -1,6 +1,8 @@
 package rows
 
 import (
+	"runtime"
+	"slices"
 	"sync"
 	"weak"
 
@@ -26,6 +28,8 @@ type Budget struct {
 	// queues hold the caches that are charged. They are emptied from the front, but
 	// one that was used since its last turn goes to the back.
 	queues [parts][]*charge
+	// lapsed is about how many in each queue are gone.
+	lapsed [parts]int
 	// joined holds the columns of each table that values have been derived from.
 	joined map[catalog.TableID]scan.Columns
 }
@@ -35,6 +39,30 @@ type Budget struct {
 type charge struct {
 	cache weak.Pointer[Cache]
 	bytes int
+	// cleanup ends the charge when the cache is collected, and sets lapsed.
+	cleanup runtime.Cleanup
+	lapsed  bool
+}
+
+func (b *Budget) newCharge(c *Cache, p part) *charge {
+	own, budget := &charge{cache: weak.Make(c)}, weak.Make(b)
+	own.cleanup = runtime.AddCleanup(c, func(own *charge) {
+		if b := budget.Value(); b != nil {
+			b.lapse(own, p)
+		}
+	}, own)
+	return own
+}
+
+// lapse stops counting a cache that is gone. The node would otherwise take so much of its data for cache.
+func (b *Budget) lapse(own *charge, p part) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.usedBytes[p] -= own.bytes
+	own.bytes, own.lapsed = 0, true
+	if b.lapsed[p]++; 2*b.lapsed[p] > len(b.queues[p]) {
+		b.queues[p], b.lapsed[p] = slices.DeleteFunc(b.queues[p], func(c *charge) bool { return c.lapsed }), 0
+	}
 }
 
 // Changed hands a cache a changed row. It must be called before readers can see the change.
@@ -71,12 +99,14 @@ func (b *Budget) charge(c *Cache) {
 }
 
 func (b *Budget) countLocked(c *Cache) {
-	for p, bytes := range c.bytes() {
+	sizes := c.bytes()
+	for p := range parts {
+		bytes := sizes[p]
 		if c.charges[p] == nil {
 			if bytes == 0 {
 				continue
 			}
-			c.charges[p] = &charge{cache: weak.Make(c)}
+			c.charges[p] = b.newCharge(c, p)
 			b.queues[p] = append(b.queues[p], c.charges[p])
 		}
 		b.usedBytes[p] += bytes - c.charges[p].bytes
@@ -130,7 +160,9 @@ func (b *Budget) makeRoomLocked() {
 			spared++
 			continue
 		}
-		if b.usedBytes[p] -= oldest.bytes; cache != nil {
+		b.usedBytes[p] -= oldest.bytes
+		if oldest.bytes = 0; cache != nil {
+			oldest.cleanup.Stop()
 			cache.drop(p)
 			cache.charges[p] = nil
 			b.countLocked(cache)

@@ -1,7 +1,9 @@
 package rows
 
 import (
+	"runtime"
 	"testing"
+	"time"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
@@ -145,11 +147,26 @@ func TestBudgetKeepsWhatIsInUse(t *testing.T) {
 	busy.startRead(25)()
 	limit := 6 * budget.Bytes()
 	budget.SetLimit(limit)
-	for i := range 50 {
+	others := make([]*oneRow, 50)
+	defer runtime.KeepAlive(others)
+	for i := range others {
 		busy.cache.UseTables()
-		newOneRow(t, budget).startRead(25)()
+		others[i] = newOneRow(t, budget)
+		others[i].startRead(25)()
 		if l := busy.ledger(25); l == nil || l.Table == nil || budget.Bytes() > limit {
 			t.Fatalf("at step %d, with %d bytes, the busy ledger is %v", i, budget.Bytes(), l)
+		}
+	}
+}
+
+func TestCachesThatAreGoneStopCounting(t *testing.T) {
+	budget := &Budget{limitBytes: 1 << 30}
+	for range 10 {
+		newOneRow(t, budget).startRead(25)()
+	}
+	for deadline := time.Now().Add(time.Minute); budget.Bytes() > 0; runtime.GC() {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d bytes are still counted", budget.Bytes())
 		}
 	}
 }

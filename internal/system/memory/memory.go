@@ -77,7 +77,7 @@ func New(limit int64) *Budget {
 }
 
 // AddCache has the budget size a cache from now on, to at most the given bytes. When they cannot
-// all have their most, caches shrink in proportion.
+// all have their most, caches shrink in proportion, and one that is nearly empty lends the others most of its part.
 func (b *Budget) AddCache(cache Cache, mostBytes int64) {
 	if b == nil {
 		cache.SetLimit(mostBytes)
@@ -94,12 +94,17 @@ func (b *Budget) resizeCaches() {
 	caches := b.caches
 	room := max(b.shareLocked(livePercent)-b.data-b.reserved, b.shareLocked(minCachePercent))
 	b.mu.Unlock()
-	var wanted int64
-	for _, c := range caches {
-		wanted += c.most
+	weights, total, wanted := make([]float64, len(caches)), 0.0, int64(0)
+	for i, c := range caches {
+		weights[i] = float64(min(c.most, c.most/4+2*c.Bytes()))
+		total, wanted = total+weights[i], wanted+c.most
 	}
-	for _, c := range caches {
-		c.SetLimit(int64(float64(c.most) * min(float64(room)/float64(wanted), 1)))
+	for i, c := range caches {
+		if wanted <= room {
+			c.SetLimit(c.most)
+		} else {
+			c.SetLimit(min(c.most, int64(float64(room)*weights[i]/total)))
+		}
 	}
 }
 

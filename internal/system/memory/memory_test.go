@@ -118,6 +118,19 @@ func TestGrowingDataShrinksCachesAndThenFillsTheNode(t *testing.T) {
 	}
 }
 
+type emptyCache struct{ fullCache }
+
+func (*emptyCache) Bytes() int64 { return 0 }
+
+func TestAnEmptyCacheLendsMostOfItsPart(t *testing.T) {
+	b, full, empty := New(1000*mib), new(fullCache), new(emptyCache)
+	b.AddCache(full, 700*mib)
+	b.AddCache(empty, 700*mib)
+	if b.update(1000*mib, 0, false); (full.limit+mib/2)/mib != 560 || (empty.limit+mib/2)/mib != 140 {
+		t.Errorf("the full cache has %d MiB, and the empty one %d", full.limit/mib, empty.limit/mib)
+	}
+}
+
 func TestDataCannotGrowIntoWhatWorkHolds(t *testing.T) {
 	b := New(1000 * mib)
 	r := b.Reserve(Transactions, "loader")
