@@ -18,6 +18,7 @@ import (
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
+	"shoal/internal/sql/rules"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -72,17 +73,9 @@ func newChange(from *catalog.Catalog, bound *bind.Statement, whole *program) *ch
 		c.query = c.keeping
 	}
 	if b.Table.Kind != catalog.SeriesTable {
-		c.lookup = newProgram(bind.Lookup(b.Table, fixedKeyParts(b.Table)))
+		c.lookup = newProgram(bind.Lookup(b.Table, rules.FixedKeyParts(b.Table)))
 	}
 	return c
-}
-
-// fixedKeyParts is how many leading columns of the key are the same in one lookup.
-func fixedKeyParts(table *catalog.Table) int {
-	if table.Kind == catalog.GlobalTable {
-		return 0
-	}
-	return catalog.DeviceKeyLength - 1
 }
 
 // rowChange is what a statement does to one row. Either old or new may be nil, and
@@ -273,7 +266,7 @@ type changeBatch struct {
 }
 
 func (c *change) newBatch(x *execution, kind bind.ChangeKind) *changeBatch {
-	b := &changeBatch{table: c.Table, kind: kind, keepsOld: !x.alone(), payer: x.session, plants: x.plants, keyLimit: maxKeyBytes, anySize: c.AnySize}
+	b := &changeBatch{table: c.Table, kind: kind, keepsOld: !x.alone() || c.Table.Rules.Any(), payer: x.session, plants: x.plants, keyLimit: maxKeyBytes, anySize: c.AnySize}
 	if c.Joins {
 		b.seen = map[commit.RowID]bool{}
 	}
@@ -368,15 +361,27 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 		}
 	}
 	x.session.recent = sharedSnapshot{}
-	known := commit.StoredRows{}
+	known, ruled := commit.StoredRows{}, c.Table.Rules.Any()
+	if ruled && c.Kind == bind.Insert {
+		// A row that will not be inserted must have no entries.
+		if known, err = c.findTaken(x, proposed); err != nil {
+			return nil, err
+		}
+	}
+	heldBytes := x.session.transaction.heldBytes
 	// A row must not become visible before the counter that numbered it.
 	if request := backend.TimesheetOf(x.ctx); request != nil && x.snapshot.Stamp != 0 && !x.draws.HasChanged() {
 		request.Snapshot.Store(new(x.snapshot))
 		defer request.Snapshot.Store(nil)
 	}
-	err = x.session.engine.committer.SaveRows(x.ctx, x.session.author(x.snapshot.Catalog), func(newest commit.StoredRows, moved bool) (mutations []backend.Mutation, err error) {
+	err = x.session.engine.committer.SaveRows(x.ctx, x.session.author(x.snapshot.Catalog), func(shown commit.StoredRows, moved bool) (mutations []backend.Mutation, err error) {
+		newest := shown
+		if ruled {
+			// Each attempt pays for what it entails.
+			newest, _ = rules.WithoutFollowers(x.catalog, shown), x.session.charge(heldBytes-x.session.transaction.heldBytes)
+		}
 		// A statement that names one key acts on whichever row has it.
-		if moved && c.Kind != bind.Insert && c.key == nil || len(newest) > 0 && c.query != c.keeping {
+		if moved && c.Kind != bind.Insert && c.key == nil || len(newest) > 0 && c.query != c.keeping || !c.canRevise(proposed, newest) {
 			return nil, errStartAgain
 		}
 		for id, row := range newest {
@@ -402,7 +407,10 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 			mutations[i].Blind = c.Kind == bind.Insert && c.OnConflict != bind.DoUpdate
 		}
 		// A conflict need not show every row that has changed, so only a snapshot can prove a duplicate.
-		if c.Kind == bind.Update && len(newest) > 0 && sqlstate.Is(err, pgerrcode.UniqueViolation) {
+		if (c.Kind == bind.Update || ruled) && len(newest) > 0 && (sqlstate.Is(err, pgerrcode.UniqueViolation) || sqlstate.Is(err, pgerrcode.ForeignKeyViolation)) {
+			return nil, errStartAgain
+		}
+		if ruled && !rules.Agree(x.catalog, mutations, shown) {
 			return nil, errStartAgain
 		}
 		return mutations, err
@@ -413,7 +421,7 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 // mutations returns the net change of each row. Unless a change takes a key, no two concern one row.
 func (c *change) mutations(x *execution, changes []*rowChange) ([]backend.Mutation, error) {
 	var writes commit.WriteSet
-	if slices.ContainsFunc(changes, (*rowChange).moves) {
+	if c.Table.Rules.Any() || slices.ContainsFunc(changes, (*rowChange).moves) {
 		err := c.addTo(x, &writes, changes)
 		return writes.Mutations(), err
 	}
@@ -470,16 +478,9 @@ func (c *change) addTo(x *execution, writes *commit.WriteSet, changes []*rowChan
 		}
 		writes.SetRow(r.newID, backend.Mutation{New: r.new})
 	}
-	return nil
+	return c.keepRules(x, writes, changes)
 }
 
 func (c *change) errDuplicate(x *execution, row []types.Value) error {
-	var names, values []string
-	for _, position := range c.Table.PrimaryKey {
-		column := c.Table.Columns[position]
-		names, values = append(names, column.Name), append(values, types.Format(column.Type, row[position], x.env.Zone))
-	}
-	err := sqlstate.Errorf(pgerrcode.UniqueViolation, "duplicate key value violates unique constraint %q", c.Table.KeyName())
-	err.Detail = "Key (" + strings.Join(names, ", ") + ")=(" + strings.Join(values, ", ") + ") already exists."
-	return err
+	return rules.ErrDuplicate(c.Table, nil, row, x.env.Zone)
 }

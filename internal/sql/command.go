@@ -30,12 +30,21 @@ func (x *execution) define(tree *pg.Node) (tag string, err error) {
 		return "", err
 	}
 	action, text := x.asSent().Definition(tree, define.Tag(tree))
-	return tag, x.applyDefinition(s, func(edit func(*catalog.Catalog) error) error { return x.editCatalog(action, text, edit) })
+	if (tree.GetIndexStmt().GetConcurrent() || tree.GetDropStmt().GetConcurrent()) && x.session.transaction.explicit {
+		return "", sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "%s CONCURRENTLY cannot run inside a transaction block", tag)
+	}
+	return tag, x.defineWithRows(&s, action, text)
 }
 
-func (x *execution) applyDefinition(s define.Statement, edit func(func(*catalog.Catalog) error) error) error {
+// completed gives a definition what it needs of the running statement.
+func (x *execution) completed(s *define.Statement) *define.Statement {
 	// The edit needs no shape and no literals.
 	s.Source, s.Now, s.Evaluate = &parse.Statement{Text: x.source.Text, Path: x.SearchPath(), Restored: x.session.restore.Joined()}, x.Clock, x.evaluate
+	return s
+}
+
+func (x *execution) applyDefinition(s *define.Statement, edit func(func(*catalog.Catalog) error) error) error {
+	x.completed(s)
 	var notices []string
 	err := edit(func(c *catalog.Catalog) (err error) {
 		notices, err = s.Apply(c)

@@ -210,13 +210,22 @@ func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder, moreFollows
 		return err
 	}
 	x.last = x.last && !moreFollows()
-	if !x.alone() && !x.session.keepsSnapshot() {
+	if (!x.alone() || c.Table.Rules.Any()) && !x.session.keepsSnapshot() {
 		// The keys are about to be looked up, and the input may have outlasted the snapshot.
 		if err := x.renewSnapshot(c.uses); err != nil {
 			return err
 		}
 	}
+	heldBytes := x.session.transaction.heldBytes
 	changes, err := c.write(x, batch.changes)
+	for starts := 1; errors.Is(err, errStartAgain); starts++ {
+		if starts == maxStarts {
+			return sqlstate.LostConflict()
+		}
+		if err = cmp.Or(x.renewSnapshot(c.uses), x.session.charge(heldBytes-x.session.transaction.heldBytes)); err == nil {
+			changes, err = c.write(x, batch.changes)
+		}
+	}
 	x.rows = int64(len(changes))
 	return err
 }

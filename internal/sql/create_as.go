@@ -51,7 +51,7 @@ func (p *planner) planCreateAs(node *pg.CreateTableAsStmt) error {
 		if err := x.checkWritable("CREATE TABLE AS"); err != nil {
 			return "", err
 		}
-		if err := x.applyDefinition(*create, x.editPrivately); err != nil || existed || into.SkipData {
+		if err := x.applyDefinition(new(*create), x.editPrivately); err != nil || existed || into.SkipData {
 			return "CREATE TABLE AS", err
 		}
 		err := x.runTree(insert, p.parameters)

@@ -29,6 +29,7 @@ import (
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/feed"
 	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sql/rules"
 	"shoal/internal/sql/sequence"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sql/spool"
@@ -83,10 +84,11 @@ type Config struct {
 
 // Engine is what a node's sessions share.
 type Engine struct {
-	config   Config
-	cache    planCache
-	plans    keptPlans
-	counters sequence.Counters
+	rulePlans rules.Plans
+	config    Config
+	cache     planCache
+	plans     keptPlans
+	counters  sequence.Counters
 	// holds has the *hold of each session as a key.
 	holds     sync.Map
 	committer commit.Committer

@@ -37,11 +37,7 @@ func (x *execution) answer(p *program) (err error) {
 			return err
 		}
 	}
-	compiled, err := x.compile(p)
-	if err != nil {
-		return err
-	}
-	env, err := x.queryEnv(p)
+	compiled, env, _, err := x.runnable(p)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
+	"shoal/internal/sql/rules"
 	"shoal/internal/sql/system"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
@@ -35,6 +36,8 @@ type program struct {
 	unhides []catalog.TableID
 	// feed is set if it calls shoal.changes.
 	feed *feedPlan
+	// narrowed is set if indexes are of use to it.
+	narrowed *rules.Narrowed
 }
 
 func newProgram(logical plan.Node) *program {
@@ -52,6 +55,9 @@ func newProgram(logical plan.Node) *program {
 			p.virtual = true
 		}
 	}}.WalkNode(logical)
+	if slices.ContainsFunc(p.tables, func(table *catalog.Table) bool { return table.Rules.Indexes != nil }) {
+		p.narrowed = rules.Narrow(logical)
+	}
 	return p
 }
 
@@ -80,12 +86,8 @@ func (x *execution) compile(p *program) (*exec.Query, error) {
 
 // query runs a program with the statement's arguments, over what its transaction sees.
 func (x *execution) query(p *program, emit func([][]types.Value) error) error {
-	compiled, err := x.compile(p)
-	if err != nil {
-		return err
-	}
 	defer x.holdForCalls(p)()
-	env, err := x.queryEnv(p)
+	compiled, env, _, err := x.runnable(p)
 	if err != nil {
 		return err
 	}
@@ -214,15 +216,12 @@ func (p *planner) planExplain(node *pg.ExplainStmt) error {
 		return sqlstate.NotSupported("EXPLAIN of shoal.changes")
 	}
 	p.run = func(x *execution) (tag string, err error) {
-		compiled, err := x.compile(query)
-		if err != nil {
-			return "", err
-		}
-		env, err := x.queryEnv(query)
+		compiled, env, indexes, err := x.runnable(query)
 		if err != nil {
 			return "", err
 		}
 		lines, err := compiled.Explain(x.ctx, env, analyze && change == nil)
+		lines = append(indexes, lines...)
 		if err == nil && change != nil {
 			title := string(change.Kind) + " on " + change.Table.Name
 			if analyze {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/sql/commit"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -20,14 +19,11 @@ type step struct {
 	made  []*rowChange
 }
 
-// mutations returns the transaction's changes to rows. If other writers came first, it
+// repeated returns the transaction's changes to rows after other writers came first. It
 // runs the statements again on the newest rows. That is only done if those rows are all
 // that the transaction read and all that their new values depend on, and only stands if the client
 // would have been told the same, so the transaction is then as if it had run alone at its commit.
-func (t *transaction) mutations(ctx context.Context, newest commit.StoredRows) ([]backend.Mutation, error) {
-	if len(newest) == 0 {
-		return t.Writes.Mutations(), nil
-	}
+func (t *transaction) repeated(ctx context.Context, newest commit.StoredRows) (*commit.WriteSet, error) {
 	if t.rigid || t.Catalog != nil || t.snapshot.Catalog != nil {
 		return nil, sqlstate.LostConflict()
 	}
@@ -37,7 +33,11 @@ func (t *transaction) mutations(ctx context.Context, newest commit.StoredRows) (
 			return nil, sqlstate.LostConflict()
 		}
 	}
-	return writes.Mutations(), nil
+	// The repeat may itself have carried out a foreign key's action.
+	if t.rigid {
+		return nil, sqlstate.LostConflict()
+	}
+	return &writes, nil
 }
 
 // repeat adds the step's changes to writes, and reports whether its result is the same.

@@ -2,7 +2,6 @@ package sql
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -10,8 +9,8 @@ import (
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/commit"
 	"shoal/internal/sql/plan"
+	"shoal/internal/sql/rules"
 	"shoal/internal/system/cpu"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -44,6 +43,9 @@ func (c *change) revise(x *execution, proposed []*rowChange, stored commit.Store
 		} else if row != nil {
 			stored[id] = c.Table.Widen(row)
 		}
+	}
+	if c.Arbiters != nil {
+		return c.reviseByArbiters(x, proposed, stored)
 	}
 	if c.Kind == bind.Insert {
 		return c.reviseInsert(x, proposed, stored)
@@ -119,10 +121,15 @@ func (c *change) reviseInsert(x *execution, proposed []*rowChange, stored commit
 		}
 		changes = append(changes, updated...)
 	}
+	return c.finishUpsert(x, changes, inserted, positions)
+}
+
+// finishUpsert takes some inserted rows and then the updated ones, and the position of each key's proposal.
+func (c *change) finishUpsert(x *execution, changes []*rowChange, inserted int, positions map[commit.RowID]int) ([]*rowChange, error) {
 	if slices.ContainsFunc(changes[inserted:], func(r *rowChange) bool { return r.moves() }) {
 		return nil, sqlstate.NotSupported("changing the primary key in ON CONFLICT DO UPDATE")
 	}
-	if c.returns && len(pairs) > 0 {
+	if c.returns && len(changes) > inserted {
 		// Clients pair what is returned with what they sent, by position.
 		slices.SortFunc(changes, func(a, b *rowChange) int { return positions[a.newID] - positions[b.newID] })
 	}
@@ -176,7 +183,7 @@ func (c *change) findTaken(x *execution, changes []*rowChange) (commit.StoredRow
 	if c.Table.HasHiddenKey() {
 		return stored, nil
 	}
-	wanted, lines := map[commit.RowID]bool{}, rowsByLine{}
+	wanted, rows := map[commit.RowID]bool{}, [][]types.Value(nil)
 	task := cpu.From(x.ctx)
 	for _, r := range changes {
 		if err := task.Yield(); err != nil {
@@ -192,9 +199,9 @@ func (c *change) findTaken(x *execution, changes []*rowChange) (commit.StoredRow
 			continue
 		}
 		wanted[r.newID] = true
-		lines.add(c.Table, r.new)
+		rows = append(rows, r.new)
 	}
-	for args := range lines.lookups(c.Table) {
+	for args := range rules.Lookups(c.Table, rows) {
 		err := x.queryStored(c.lookup, args, func(found [][]types.Value) error {
 			for _, row := range found {
 				if id := commit.Identify(c.Table, row); wanted[id] {
@@ -211,41 +218,4 @@ func (c *change) findTaken(x *execution, changes []*rowChange) (commit.StoredRow
 		}
 	}
 	return stored, nil
-}
-
-// rowsByLine groups the rows whose keys one run of bind.Lookup can find.
-type rowsByLine map[[catalog.DeviceKeyLength - 1]types.Value][][]types.Value
-
-func (l rowsByLine) add(table *catalog.Table, row []types.Value) {
-	var line [catalog.DeviceKeyLength - 1]types.Value
-	for i := range fixedKeyParts(table) {
-		line[i] = row[table.PrimaryKey[i]]
-	}
-	l[line] = append(l[line], row)
-}
-
-// lookups yields the arguments of each run.
-func (l rowsByLine) lookups(table *catalog.Table) iter.Seq[[]types.Value] {
-	return func(yield func([]types.Value) bool) {
-		fixed := fixedKeyParts(table)
-		for line, rows := range l {
-			args := slices.Clone(line[:fixed])
-			for _, position := range table.PrimaryKey[fixed:] {
-				args = append(args, candidates(rows, position))
-			}
-			if !yield(args) {
-				return
-			}
-		}
-	}
-}
-
-// candidates returns an array of the distinct values in one column of rows.
-func candidates(rows [][]types.Value, position int) types.Value {
-	values := plan.Map(rows, func(row []types.Value) types.Value { return row[position] })
-	if values[0].Kind() == types.KindArray {
-		return types.Null()
-	}
-	slices.SortFunc(values, types.Compare)
-	return types.NewArray(slices.CompactFunc(values, types.Equal))
 }

@@ -133,7 +133,11 @@ func (s *Session) confirmCommit(ctx context.Context) error {
 		plant, _, _ := device.Names()
 		return !plants.Allows(plant)
 	}
-	if slices.ContainsFunc(t.Writes.Log, func(m backend.Mutation) bool { return forbids(m.Device) }) ||
+	isEntry := func(m backend.Mutation) bool {
+		table := cmp.Or(t.Catalog, t.named).TableByID(m.Table)
+		return table != nil && table.IsEntries
+	}
+	if slices.ContainsFunc(t.Writes.Log, func(m backend.Mutation) bool { return forbids(m.Device) && !isEntry(m) }) ||
 		slices.ContainsFunc(t.Writes.Readings, func(r backend.Reading) bool { return forbids(r.Device) }) {
 		return errNarrowed(s.user)
 	}

@@ -69,7 +69,7 @@ func (x *execution) Define(text string) error {
 	if err != nil {
 		return err
 	}
-	return x.applyDefinition(define.Statement{Tree: tree}, x.editPrivately)
+	return x.applyDefinition(&define.Statement{Tree: tree}, x.editPrivately)
 }
 
 // checkRollupsFollow refuses a DELETE that would leave in a roll-up some of the readings that it is meant for.

@@ -8,6 +8,7 @@ import (
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/commit"
 	"shoal/internal/sql/load"
+	"shoal/internal/sql/rules"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -21,7 +22,20 @@ func (s committing) Authorize(c *catalog.Catalog) error { return s.authorize(c, 
 func (s committing) NewestCatalog() *catalog.Catalog { return s.newestCatalog() }
 
 func (s committing) Mutations(ctx context.Context, newest commit.StoredRows) ([]backend.Mutation, error) {
-	return s.transaction.mutations(ctx, newest)
+	if len(newest) == 0 {
+		return s.transaction.Writes.Mutations(), nil
+	}
+	if err := s.blameEntries(newest); err != nil {
+		return nil, err
+	}
+	writes, err := s.transaction.repeated(ctx, newest)
+	if err == nil {
+		err = s.closeRules(ctx, writes)
+	}
+	if err != nil || !rules.Agree(s.newestCatalog(), writes.Mutations(), newest) {
+		return nil, sqlstate.LostConflict()
+	}
+	return writes.Mutations(), nil
 }
 
 func (s committing) ListRows(ctx context.Context, snapshot backend.Snapshot, table *catalog.Table, visit func(commit.RowID, int)) error {
@@ -36,6 +50,9 @@ func (s committing) ListRows(ctx context.Context, snapshot backend.Snapshot, tab
 // saved nothing, since clients take an ordinary error for a rollback.
 func (s *Session) save(ctx context.Context) error {
 	t := &s.transaction
+	if err := s.closeRules(ctx, &t.Writes); err != nil {
+		return err
+	}
 	rejections, savedMore, err := s.engine.committer.Save(ctx, &t.Work, committing{s}, s.author(t.named))
 	if err != nil {
 		return err

@@ -154,6 +154,8 @@ func (p *planner) plan(tree *pg.Node) error {
 		return p.planExplain(node.ExplainStmt)
 	case *pg.Node_CopyStmt:
 		return p.planCopy(node.CopyStmt)
+	case *pg.Node_ConstraintsSetStmt:
+		p.planSetConstraints(node.ConstraintsSetStmt)
 	case *pg.Node_LockStmt:
 		return p.planLock(node.LockStmt)
 	case *pg.Node_CreateTableAsStmt:

@@ -50,6 +50,9 @@ type transaction struct {
 	// may know something of a row that the commit does not check.
 	steps []step
 	rigid bool
+	// upserts is set once a statement with ON CONFLICT has written a table that has rules.
+	upserts   bool
+	deferrals deferrals
 	// read lists the stored tables that its statements have read.
 	read      []catalog.TableID
 	sequences sequence.Used
@@ -63,6 +66,7 @@ type savepoint struct {
 	settings    sessionSettings
 	writes      commit.WriteMark
 	definitions commit.Definitions
+	deferrals   deferrals
 }
 
 // join makes a statement part of the transaction, and starts one if none is open.
@@ -221,7 +225,7 @@ func (s *Session) addSavepoint(name string) error {
 	if len(t.savepoints) == maxSavepoints {
 		return sqlstate.Errorf(sqlstate.PastLimit, "a transaction can have at most %d savepoints", maxSavepoints)
 	}
-	t.savepoints = append(t.savepoints, savepoint{name, s.settings, t.Writes.Mark(), t.Definitions})
+	t.savepoints = append(t.savepoints, savepoint{name, s.settings, t.Writes.Mark(), t.Definitions, t.deferrals})
 	return nil
 }
 
@@ -261,7 +265,7 @@ func (s *Session) rollbackTo(name string) error {
 	}
 	point := t.savepoints[len(t.savepoints)-1]
 	t.Writes.Undo(point.writes)
-	t.rigid = true
+	t.rigid, t.deferrals = true, point.deferrals
 	t.closeCursors(func(c *cursor) bool { return c.savepoints >= len(t.savepoints) })
 	t.Definitions, t.failed, s.settings = point.definitions, false, point.settings
 	return nil

@@ -2,7 +2,9 @@ package sql
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -10,6 +12,7 @@ import (
 	"shoal/internal/sql/audit"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/define"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -23,6 +26,8 @@ type truncation struct {
 	// The tables of readings or rejected readings, those that restart, and the rest.
 	readings, restarted, rows []string
 	cascades                  bool
+	// needsChildren is set unless it only stands for a LOCK TABLE.
+	needsChildren bool
 	// named has the tables as they were planned, which decided the rights that it needs.
 	named map[string]contents
 }
@@ -47,13 +52,38 @@ func contentsOf(c *catalog.Catalog, table *catalog.Table) contents {
 }
 
 func (p *planner) planTruncate(node *pg.TruncateStmt) error {
-	u, err := p.newTruncation(node.Relations, node.RestartSeqs)
+	names, err := p.withChildren(node.Relations, node.Behavior == pg.DropBehavior_DROP_CASCADE)
 	if err != nil {
 		return err
 	}
-	u.cascades = node.Behavior == pg.DropBehavior_DROP_CASCADE
+	u, err := p.newTruncation(names, node.RestartSeqs)
+	if err != nil {
+		return err
+	}
+	u.cascades, u.needsChildren = node.Behavior == pg.DropBehavior_DROP_CASCADE, true
 	p.run = func(x *execution) (string, error) { return "TRUNCATE TABLE", u.run(x, "TRUNCATE") }
 	return nil
+}
+
+// withChildren adds the tables whose foreign keys refer to the named ones, which takes CASCADE.
+func (p *planner) withChildren(names []*pg.Node, cascades bool) ([]*pg.Node, error) {
+	names = slices.Clone(names)
+	for i := 0; i < len(names); i++ {
+		table := p.catalog.Tables[names[i].GetRangeVar().Relname]
+		for j := 0; table != nil && j < len(table.Rules.References); j++ {
+			child := table.Rules.References[j].Child
+			if slices.ContainsFunc(names, func(name *pg.Node) bool { return name.GetRangeVar().Relname == child }) {
+				continue
+			}
+			if !cascades {
+				err := sqlstate.Errorf(pgerrcode.FeatureNotSupported, "cannot truncate a table referenced in a foreign key constraint")
+				err.Hint = fmt.Sprintf("Truncate table %q at the same time, or use TRUNCATE ... CASCADE.", child)
+				return nil, err
+			}
+			names = append(names, pg.MakeFullRangeVarNode(pgcatalog.PublicSchema, child, "", -1))
+		}
+	}
+	return names, nil
 }
 
 func (p *planner) newTruncation(names []*pg.Node, restarts bool) (*truncation, error) {
@@ -124,7 +154,11 @@ func (x *execution) checkFrozenSince(emptied []*catalog.Table) error {
 func (u *truncation) edit(c *catalog.Catalog, emptied map[catalog.TableID]catalog.TableID) error {
 	// Another table may have taken a name while the statement waited for its lock.
 	for name, planned := range u.named {
-		if table := c.Tables[name]; table != nil && contentsOf(c, table) != planned {
+		stays := func(r catalog.Reference) bool {
+			_, named := u.named[r.Child]
+			return !named
+		}
+		if table := c.Tables[name]; table != nil && (contentsOf(c, table) != planned || u.needsChildren && slices.ContainsFunc(table.Rules.References, stays)) {
 			return sqlstate.LostConflict()
 		}
 	}

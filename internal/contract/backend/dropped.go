@@ -31,7 +31,7 @@ func CheckTables(c *catalog.Catalog, tables ...catalog.TableID) error {
 	return nil
 }
 
-// CheckNames fails with a LockedError if c has renamed one of the tables, or renamed or dropped a column, since the catalog in which
+// CheckNames fails with a LockedError if c has renamed one of the tables, renamed or dropped a column, or changed their rules, since the catalog in which
 // they were named, which may be nil. The write would be missing from a copy that has taken the place of either.
 func CheckNames(named, c *catalog.Catalog, tables ...catalog.TableID) error {
 	if named == nil || c.Version <= named.Version {
@@ -44,6 +44,8 @@ func CheckNames(named, c *catalog.Catalog, tables ...catalog.TableID) error {
 			return errLocked("table %q was renamed while it was being written", old.Name)
 		case !now.KeepsColumnsOf(old):
 			return errLocked("a column of table %q was dropped or renamed while it was being written", old.Name)
+		case !now.KeepsRulesOf(old):
+			return errLocked("the constraints or indexes of table %q were changed while it was being written", old.Name)
 		}
 	}
 	return nil
@@ -97,7 +99,7 @@ func AdmitWrite(by Author, c *catalog.Catalog, tables ...catalog.TableID) error 
 			return err
 		}
 		if key := c.LockHolder(id); key != 0 && key != by.Holder {
-			return errLocked("table %q is locked by another transaction's DROP, TRUNCATE, RENAME or LOCK TABLE", c.TableByID(id).Name)
+			return errLocked("table %q is locked by another transaction's DROP, TRUNCATE, ALTER or LOCK TABLE", c.TableByID(id).Name)
 		}
 	}
 	return cmp.Or(CheckTables(c, tables...), CheckNames(by.Named, c, tables...))

@@ -34,7 +34,7 @@ func errorResponse(severity string, cause error) *pgproto3.ErrorResponse {
 	err := sqlstate.From(cause)
 	return &pgproto3.ErrorResponse{
 		Severity: severity, SeverityUnlocalized: severity, Code: err.Code,
-		Message: errorField(err.Message), Detail: errorField(err.Detail), Hint: errorField(err.Hint),
+		Message: errorField(err.Message), Detail: errorField(err.Detail), Hint: errorField(err.Hint), TableName: err.Table, ConstraintName: err.Constraint,
 		Position: int32(err.Position), Routine: err.Routine,
 	}
 }

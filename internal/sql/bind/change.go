@@ -44,6 +44,9 @@ type Change struct {
 	Kind       ChangeKind
 	Table      *catalog.Table
 	OnConflict ConflictAction
+	// Arbiters are the unique indexes whose conflicts OnConflict is for. It is for those of the primary key too, unless OnlyArbiters is set.
+	Arbiters     []*catalog.Index
+	OnlyArbiters bool
 	// Revision works out changes from the rows of InputTable. In an UPDATE or DELETE it
 	// is the query, with those rows in the place of the table's. With DoUpdate, each
 	// input row is a stored row followed by the proposed one, and the output is an UPDATE's.
@@ -290,10 +293,12 @@ func (b *binder) onConflict(node *pg.InsertStmt, outer *scope, returns bool) (re
 	table, updates := change.Table, conflict.Action == pg.OnConflictAction_ONCONFLICT_UPDATE
 	switch {
 	case conflict.Infer != nil:
-		b.checkArbiter(conflict.Infer, table)
+		b.chooseArbiters(conflict.Infer, change)
 	case updates:
 		b.failWithHint(conflict.Location, pgerrcode.SyntaxError, "For example, ON CONFLICT (column_name).",
 			"ON CONFLICT DO UPDATE requires inference specification or constraint name")
+	default:
+		change.Arbiters = arbiters(table, func(*catalog.Index) bool { return true })
 	}
 	if table.Kind == catalog.SeriesTable && len(node.ReturningList) > 0 {
 		b.refuse(conflict.Location, "ON CONFLICT with RETURNING on a table of readings")
@@ -320,13 +325,15 @@ func (b *binder) onConflict(node *pg.InsertStmt, outer *scope, returns bool) (re
 	return b.withReturning(updated, slices.Concat(stored, row), returning), input
 }
 
-// checkArbiter checks that ON CONFLICT names the primary key.
-func (b *binder) checkArbiter(node *pg.InferClause, table *catalog.Table) {
+// chooseArbiters finds the primary key or the unique indexes that ON CONFLICT names.
+func (b *binder) chooseArbiters(node *pg.InferClause, change *Change) {
+	table := change.Table
 	if node.WhereClause != nil {
 		b.refuse(node.Location, "WHERE in a conflict target")
 	}
 	if node.Conname != "" {
-		if node.Conname != table.KeyName() || table.HasHiddenKey() {
+		change.Arbiters = arbiters(table, func(index *catalog.Index) bool { return index.Constraint && index.Name == node.Conname })
+		if change.OnlyArbiters = node.Conname != table.KeyName() || table.HasHiddenKey(); change.OnlyArbiters && change.Arbiters == nil {
 			b.fail(nowhere, pgerrcode.UndefinedObject, "constraint %q for table %q does not exist", node.Conname, table.Name)
 		}
 		return
@@ -338,7 +345,11 @@ func (b *binder) checkArbiter(node *pg.InferClause, table *catalog.Table) {
 		}
 		return b.columnPosition(node.Location, table, part.Name)
 	})
-	if !slices.Equal(slices.Compact(slices.Sorted(slices.Values(positions))), slices.Sorted(slices.Values(table.PrimaryKey))) {
+	positions = slices.Compact(slices.Sorted(slices.Values(positions)))
+	if change.OnlyArbiters = !catalog.SameColumns(positions, table.PrimaryKey); !change.OnlyArbiters {
+		return
+	}
+	if change.Arbiters = arbiters(table, func(index *catalog.Index) bool { return catalog.SameColumns(positions, index.Columns) }); change.Arbiters == nil {
 		b.fail(nowhere, pgerrcode.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
 	}
 }
@@ -520,19 +531,7 @@ func (b *binder) isVerbatim(options []*pg.Node) bool {
 
 // Lookup returns a query for whole rows of a table. Its parameters follow the primary
 // key. The first fixed of them are single values, and the rest are arrays of candidates.
-func Lookup(table *catalog.Table, fixed int) plan.Node {
-	scan := newBinder(nil, &parse.Statement{}).scan(table).node.(*plan.Scan)
-	var where plan.Expr
-	for i, position := range table.PrimaryKey {
-		switch c := scan.Columns[position]; {
-		case i < fixed:
-			where = plan.Conjoin(where, &plan.Compare{Op: plan.Equal, Left: c, Right: plan.Param{Index: i, Type: c.Type}})
-		case c.Type.Array() != 0:
-			where = plan.Conjoin(where, &plan.Quantified{Op: plan.Equal, Arg: c, Array: plan.Param{Index: i, Type: c.Type.Array()}})
-		}
-	}
-	return filter(scan, where)
-}
+func Lookup(table *catalog.Table, fixed int) plan.Node { return Among(table, table.PrimaryKey, fixed) }
 
 // Arguments returns a query for one row: the arguments of EXECUTE, in the given types.
 func Arguments(c *catalog.Catalog, source *parse.Statement, nodes []*pg.Node, wanted []types.Type) (_ *Statement, err error) {

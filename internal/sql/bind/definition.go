@@ -34,16 +34,22 @@ func Column(source *parse.Statement, node *pg.ColumnDef, typeName *pg.TypeName, 
 	if value == nil {
 		return c, nil
 	}
-	b.storedValue(value.RawExpr, c, newScope(nil, namespace{}, clause{name: defaultClause}))
+	c.Default = b.keptDefault(c, value.RawExpr, func() (parse.Excerpt, error) { return source.Default(node, value) }, evaluate)
+	return c, nil
+}
+
+// keptDefault checks a column's default, and returns its text.
+func (b *binder) keptDefault(c catalog.Column, value *pg.Node, written func() (parse.Excerpt, error), evaluate Evaluate) string {
+	b.storedValue(value, c, newScope(nil, namespace{}, clause{name: defaultClause}))
 	if b.statement.Role.Writes() {
-		b.refuse(parse.Location(value.RawExpr), "an administrative function in a default")
+		b.refuse(parse.Location(value), "an administrative function in a default")
 	}
-	excerpt, err := source.Default(node, value)
+	excerpt, err := written()
 	b.check(nowhere, err)
 	c.Default = b.keptText(excerpt, evaluate)
 	// The text must be within the limits for one that is read back.
 	b.defaultValue(c)
-	return c, nil
+	return c.Default
 }
 
 // CheckStorable refuses the types that no table can hold.

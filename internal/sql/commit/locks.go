@@ -85,7 +85,7 @@ func (e *Committer) Lock(ctx context.Context, t *Work, edit catalog.Draft, fixed
 				case fixed && !t.Pending.Holds(old) && (table == nil || table.ID != old.ID):
 					return sqlstate.LostConflict()
 				case table != nil:
-					locked = append(locked, table)
+					locked = append(locked, table.WithEntries()...)
 				}
 			}
 			return e.record(t, c, func(p *catalog.Pending) {

@@ -76,15 +76,16 @@ func (v *saver) deleteEmptied(ctx context.Context) error {
 	return nil
 }
 
-// checkDropped refuses a row that lacks a NOT NULL column which the transaction drops. Others see its rows before its definitions.
+// checkDropped refuses a row that does not fit a stored column which the transaction drops or widens. Others see its rows before its definitions.
 func (v *saver) checkDropped() error {
 	for _, id := range v.Writes.Tables {
 		stored, table := v.Base.TableByID(id), v.Catalog.TableByID(id)
 		for i := 0; stored != nil && table != nil && i < len(stored.Columns); i++ {
-			lacks := func(m backend.Mutation) bool { return m.Table == id && i < len(m.New) && m.New[i].IsNull() }
-			if stored.Columns[i].NotNull && !table.Columns[i].NotNull && slices.ContainsFunc(v.Writes.Mutations(), lacks) {
-				return sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "a transaction cannot add rows to table %q once it has dropped the NOT NULL column %q; commit that first",
-					table.Name, stored.Columns[i].Name)
+			old := &stored.Columns[i]
+			misfits := func(m backend.Mutation) bool { return m.Table == id && i < len(m.New) && !old.Holds(m.New[i]) }
+			if (old.NotNull && !table.Columns[i].NotNull || old.Type != table.Columns[i].Type) && slices.ContainsFunc(v.Writes.Mutations(), misfits) {
+				return sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "a transaction cannot store in table %q what the column %q could not hold until it was dropped or altered; commit that first",
+					table.Name, old.Name)
 			}
 		}
 	}

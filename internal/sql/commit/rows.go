@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/system/cpu"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -22,6 +25,18 @@ type WorkFunc func(newest StoredRows, moved bool) ([]backend.Mutation, error)
 // conflict adds those that were not as work assumed.
 func (e *Committer) SaveRows(ctx context.Context, by backend.Author, work WorkFunc) error {
 	return e.saveRowsAfter(ctx, by, backend.Prelude{}, work)
+}
+
+// Persist repeats a commit of some long work, which is safe to repeat, through locks, rivals and outages of up to persistFor.
+func Persist(ctx context.Context, save func(context.Context) error) error {
+	const persistFor, pause = 30 * time.Second, 100 * time.Millisecond
+	for began := time.Now(); ; {
+		err := save(backend.Afresh(ctx))
+		passes := slices.ContainsFunc([]sqlstate.Code{sqlstate.Conflict, sqlstate.Overloaded, sqlstate.Unavailable, sqlstate.OutcomeUnknown}, func(code sqlstate.Code) bool { return sqlstate.Is(err, code) })
+		if !passes || time.Since(began) > persistFor || !wait.Sleep(ctx, pause) {
+			return unseen(ctx, err)
+		}
+	}
 }
 
 // saveRowsAfter is SaveRows after a prelude, whose step runs at most once for all the attempts.

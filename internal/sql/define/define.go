@@ -37,6 +37,10 @@ type Statement struct {
 	Evaluate func(plan.Node) (types.Value, error)
 	// Columns are those that CREATE TABLE AS takes from its query.
 	Columns []catalog.Column
+	// Built lists the indexes that have been filled for the statement while they were Building.
+	Built []catalog.TableID
+	// Rewrite is set by an Apply that needs one.
+	Rewrite *Rewrite
 
 	// firstSequenceID is drawn once, so that every Apply gives the same sequences.
 	firstSequenceID uint64
@@ -47,6 +51,14 @@ func Tag(tree *pg.Node) string {
 	switch node := tree.Node.(type) {
 	case *pg.Node_CreateStmt:
 		return "CREATE TABLE"
+	case *pg.Node_IndexStmt:
+		return "CREATE INDEX"
+	case *pg.Node_ReindexStmt:
+		return "REINDEX"
+	case *pg.Node_CreateSchemaStmt:
+		return "CREATE SCHEMA"
+	case *pg.Node_AlterSeqStmt:
+		return "ALTER SEQUENCE"
 	case *pg.Node_AlterTableStmt:
 		return "ALTER " + words(node.AlterTableStmt.Objtype, "OBJECT_")
 	case *pg.Node_CreateTableAsStmt:
@@ -54,6 +66,9 @@ func Tag(tree *pg.Node) string {
 			return "CREATE MATERIALIZED VIEW"
 		}
 	case *pg.Node_RenameStmt:
+		if node.RenameStmt.RenameType == pg.ObjectType_OBJECT_TABCONSTRAINT {
+			return "ALTER TABLE"
+		}
 		if node.RenameStmt.RenameType == pg.ObjectType_OBJECT_COLUMN {
 			return "ALTER " + words(node.RenameStmt.RelationType, "OBJECT_")
 		}
@@ -98,7 +113,16 @@ func (s *Statement) Role() catalog.Role {
 // Apply edits c, and returns the notices for the client. After an error c must be discarded.
 func (s *Statement) Apply(c *catalog.Catalog) (notices []string, err error) {
 	e := &editor{Statement: s, catalog: c}
+	s.Rewrite = nil
 	switch node := s.Tree.Node.(type) {
+	case *pg.Node_IndexStmt:
+		err = e.createIndex(node.IndexStmt)
+	case *pg.Node_ReindexStmt:
+		err = e.reindex(node.ReindexStmt)
+	case *pg.Node_CreateSchemaStmt:
+		err = e.createSchema(node.CreateSchemaStmt)
+	case *pg.Node_AlterSeqStmt:
+		err = e.alterSequence(node.AlterSeqStmt)
 	case *pg.Node_CreateStmt:
 		err = e.createTable(node.CreateStmt)
 	case *pg.Node_AlterTableStmt:
@@ -130,7 +154,18 @@ func (s *Statement) Apply(c *catalog.Catalog) (notices []string, err error) {
 	default:
 		err = sqlstate.NotSupported("%s", parse.Describe(s.Tree))
 	}
+	if err == nil {
+		err = e.link()
+	}
 	return e.notices, cmp.Or(err, CheckSize(c))
+}
+
+// createSchema makes none, but lets a script make sure of one that there is.
+func (e *editor) createSchema(node *pg.CreateSchemaStmt) error {
+	if !pgcatalog.IsSchema(node.Schemaname) || len(node.SchemaElts) > 0 {
+		return sqlstate.NotSupported("CREATE SCHEMA")
+	}
+	return e.skipIf(node.IfNotExists, sqlstate.Errorf(pgerrcode.DuplicateSchema, "schema %q already exists", node.Schemaname))
 }
 
 // CheckSize fails if a catalog has too many entries.
@@ -146,6 +181,8 @@ type editor struct {
 	*Statement
 	catalog *catalog.Catalog
 	notices []string
+	// changed lists the columns that the statement has added, or given a type.
+	changed []int
 }
 
 // skipIf turns err into a notice, for IF EXISTS and IF NOT EXISTS.
@@ -166,7 +203,7 @@ func words(constant fmt.Stringer, prefix string) string {
 }
 
 func (e *editor) exists(name string) bool {
-	return e.catalog.Tables[name] != nil || e.catalog.Views[name] != nil
+	return e.catalog.Tables[name] != nil || e.catalog.Views[name] != nil || e.catalog.NamesIndex(name)
 }
 
 func errExists(name string) *sqlstate.Error {

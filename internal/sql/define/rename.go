@@ -15,6 +15,16 @@ import (
 
 func (e *editor) rename(node *pg.RenameStmt) error {
 	kind := node.RenameType
+	if kind == pg.ObjectType_OBJECT_INDEX {
+		return e.renameNamedIndex(node)
+	}
+	if kind == pg.ObjectType_OBJECT_TABCONSTRAINT {
+		table, missing := e.table(node.Relation)
+		if missing != nil {
+			return e.skipIf(node.MissingOk, missing)
+		}
+		return e.renameConstraint(table, node.Subname, node.Newname)
+	}
 	if kind != pg.ObjectType_OBJECT_TABLE && kind != pg.ObjectType_OBJECT_VIEW && kind != pg.ObjectType_OBJECT_COLUMN && kind != pg.ObjectType_OBJECT_MATVIEW {
 		return sqlstate.NotSupported("renaming a %s", words(kind, "OBJECT_"))
 	}
@@ -57,6 +67,7 @@ func (e *editor) moveView(view *catalog.View, name string) {
 }
 
 func (e *editor) moveTable(table *catalog.Table, name string) {
+	e.renameParent(table.Name, name)
 	delete(e.catalog.Tables, table.Name)
 	table.Name, e.catalog.Tables[name] = name, table
 }
@@ -125,14 +136,7 @@ func (e *editor) renameColumn(table *catalog.Table, old, name string) error {
 			return err
 		}
 	}
-	renamed := &draft{Table: table}
-	for _, part := range table.PrimaryKey {
-		renamed.key = append(renamed.key, table.Columns[part].Name)
-	}
-	if renamed.hasDeviceKey() == (table.Kind == catalog.GlobalTable) {
-		return sqlstate.NotSupported("changing whether a primary key starts with plant, line, device, which decides where its rows are stored,")
-	}
-	return e.checkRollups()
+	return cmp.Or(renameInChecks(table, old, name), checkStoredAlike(table), e.checkRollups())
 }
 
 // dropColumn hides a column. Its values stay in the stored rows.
@@ -150,6 +154,9 @@ func (e *editor) dropColumn(table *catalog.Table, command *pg.AlterTableCmd) err
 		if err := e.dropReaders(table, at); err != nil {
 			return err
 		}
+	}
+	if err := e.dropRulesOf(table, at, command.Behavior); err != nil {
+		return err
 	}
 	err := e.followedBy(table.Name, table.Name, e.withoutColumn(table, at), func() {
 		for _, view := range e.viewsOf(table.Name) {

@@ -98,9 +98,8 @@ func (e *editor) nameSequences(table *catalog.Table, given map[string]string) {
 		e.firstSequenceID = cmp.Or(e.firstSequenceID, rand.Uint64())
 		s := *c.Sequence
 		s.ID, s.FirstID, s.Name = e.firstSequenceID+uint64(i), 0, given[c.Name]
-		for n := 0; given[c.Name] == "" && (s.Name == "" || isTaken(s.Name)); n++ {
-			stem, suffix := table.Name+"_"+c.Name, "_seq"+strings.TrimPrefix(strconv.Itoa(n), "0")
-			s.Name = strings.ToValidUTF8(stem[:min(len(stem), catalog.MaxNameBytes-len(suffix))], "") + suffix
+		if s.Name == "" {
+			s.Name = freeName(table, []string{c.Name}, "seq", isTaken)
 		}
 		c.Sequence = &s
 		if s.Identity == catalog.Serial {
@@ -124,6 +123,7 @@ func Restart(name string) func(*catalog.Catalog) error {
 			return errNoRelation(name)
 		}
 		table.ID, table.Columns = c.NewID(), slices.Clone(table.Columns)
+		c.EmptyIndexes(table)
 		for i := range table.Columns {
 			if column := &table.Columns[i]; column.Sequence != nil {
 				column.Sequence = new(*column.Sequence)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -20,10 +19,11 @@ const (
 	maxColumns = 1000
 
 	// The bits of TableLikeClause.Options that matter here.
-	likeComments = 1 << 0
-	likeDefaults = 1 << 3
-	likeIdentity = 1 << 5
-	likeIndexes  = 1 << 6
+	likeComments    = 1 << 0
+	likeConstraints = 1 << 2
+	likeDefaults    = 1 << 3
+	likeIdentity    = 1 << 5
+	likeIndexes     = 1 << 6
 )
 
 // draft is a table whose definition is being read.
@@ -74,6 +74,9 @@ func (e *editor) createTable(node *pg.CreateStmt) error {
 			return err
 		}
 	}
+	if err := e.addFirstRules(d.Table, node.TableElts); err != nil {
+		return err
+	}
 	return e.setFirstOptions(d.Table, options)
 }
 
@@ -90,7 +93,7 @@ func (e *editor) addElement(d *draft, element *pg.Node) error {
 		return addColumn(d.Table, c)
 	case *pg.Node_Constraint:
 		if node.Constraint.Contype != pg.ConstrType_CONSTR_PRIMARY {
-			return errConstraint(node.Constraint)
+			return nil
 		}
 		if node.Constraint.Deferrable || len(node.Constraint.Including) > 0 || len(node.Constraint.Keys) == 0 {
 			return sqlstate.NotSupported("DEFERRABLE, INCLUDE or USING INDEX in a primary key")
@@ -102,7 +105,7 @@ func (e *editor) addElement(d *draft, element *pg.Node) error {
 }
 
 func errConstraint(node *pg.Constraint) error {
-	return sqlstate.NotSupported("the constraint %s", strings.Replace(words(node.Contype, "CONSTR_"), "FOREIGN", "FOREIGN KEY", 1))
+	return sqlstate.NotSupported("the constraint %s", words(node.Contype, "CONSTR_"))
 }
 
 func (e *editor) column(node *pg.ColumnDef) (c catalog.Column, isKey bool, err error) {
@@ -114,7 +117,8 @@ func (e *editor) column(node *pg.ColumnDef) (c catalog.Column, isKey bool, err e
 	typeName, sequence := serial(node.TypeName)
 	for _, item := range node.Constraints {
 		switch constraint := item.GetConstraint(); constraint.Contype {
-		case pg.ConstrType_CONSTR_NULL:
+		case pg.ConstrType_CONSTR_NULL, pg.ConstrType_CONSTR_CHECK, pg.ConstrType_CONSTR_UNIQUE, pg.ConstrType_CONSTR_FOREIGN, pg.ConstrType_CONSTR_ATTR_DEFERRABLE,
+			pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_DEFERRED, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
 		case pg.ConstrType_CONSTR_NOTNULL:
 			notNull = true
 		case pg.ConstrType_CONSTR_DEFAULT:
@@ -198,10 +202,14 @@ func errNoRelation(name string) *sqlstate.Error {
 
 func (d *draft) setKey(names []string) error {
 	if d.key != nil {
-		return sqlstate.Errorf(pgerrcode.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", d.Name)
+		return errSecondKey(d.Table)
 	}
 	d.key = names
 	return nil
+}
+
+func errSecondKey(table *catalog.Table) error {
+	return sqlstate.Errorf(pgerrcode.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", table.Name)
 }
 
 func (d *draft) finishKey() error {
@@ -291,8 +299,14 @@ func (e *editor) alterTable(node *pg.AlterTableStmt) error {
 			err = e.dropColumn(table, command)
 		case pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions:
 			err = e.alterOptions(table, command)
+		case pg.AlterTableType_AT_AddConstraint:
+			err = e.addConstraint(table, command.Def.GetConstraint())
+		case pg.AlterTableType_AT_DropConstraint:
+			err = e.dropConstraint(table, command)
+		case pg.AlterTableType_AT_AlterColumnType, pg.AlterTableType_AT_ColumnDefault, pg.AlterTableType_AT_SetNotNull, pg.AlterTableType_AT_DropNotNull, pg.AlterTableType_AT_DropIdentity:
+			err = e.alterColumn(table, command)
 		default:
-			err = sqlstate.NotSupported("ALTER TABLE other than ADD COLUMN, DROP COLUMN, RENAME, SET (...) and RESET (...) (%s)", words(command.Subtype, "AT_"))
+			err = sqlstate.NotSupported("ALTER TABLE ... %s", words(command.Subtype, "AT_"))
 		}
 		if err != nil {
 			return err
@@ -302,7 +316,7 @@ func (e *editor) alterTable(node *pg.AlterTableStmt) error {
 }
 
 func (e *editor) addLateColumn(table *catalog.Table, command *pg.AlterTableCmd) error {
-	c, isKey, err := e.column(command.Def.GetColumnDef())
+	c, _, err := e.column(command.Def.GetColumnDef())
 	switch {
 	case err != nil:
 		return err
@@ -310,8 +324,6 @@ func (e *editor) addLateColumn(table *catalog.Table, command *pg.AlterTableCmd) 
 		return sqlstate.NotSupported("adding a column to a table of readings")
 	case c.Sequence != nil:
 		return sqlstate.NotSupported("adding a serial or identity column")
-	case isKey:
-		return sqlstate.NotSupported("adding a primary key")
 	case position(table, c.Name) >= 0:
 		return e.skipIf(command.MissingOk, sqlstate.Errorf(pgerrcode.DuplicateColumn, "column %q of relation %q already exists", c.Name, table.Name))
 	case e.catalog.ColumnsInDoubt && table.ID < catalog.FirstPrivateID:
@@ -325,7 +337,12 @@ func (e *editor) addLateColumn(table *catalog.Table, command *pg.AlterTableCmd) 
 		return err
 	}
 	if c.NotNull && c.Missing.IsNull() {
-		return sqlstate.NotSupported("adding a NOT NULL column without a default")
+		err = e.catalog.CheckV7("adding a NOT NULL column without a default")
 	}
-	return addColumn(table, c)
+	e.changed = append(e.changed, len(table.Columns))
+	rules, misplaced := columnRules(command.Def.GetColumnDef())
+	if err = cmp.Or(err, misplaced, addColumn(table, c)); err != nil {
+		return err
+	}
+	return e.addConstraints(table, rules)
 }

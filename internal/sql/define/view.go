@@ -1,6 +1,7 @@
 package define
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -51,6 +52,9 @@ func (e *editor) createView(node *pg.ViewStmt) error {
 
 func (e *editor) drop(node *pg.DropStmt) error {
 	noun := strings.ToLower(words(node.RemoveType, "OBJECT_"))
+	if noun == "index" {
+		return e.dropIndexes(node)
+	}
 	if noun != "table" && noun != "view" && noun != rollupNoun {
 		return sqlstate.NotSupported("%s", Tag(e.Tree))
 	}
@@ -72,7 +76,7 @@ func (e *editor) drop(node *pg.DropStmt) error {
 			dropped = append(dropped, name)
 		}
 	}
-	return e.dropWithDependents(dropped, node.Behavior == pg.DropBehavior_DROP_CASCADE)
+	return cmp.Or(e.dropWithDependents(dropped, node.Behavior == pg.DropBehavior_DROP_CASCADE), e.dropOrphans(node.Behavior))
 }
 
 const cascadeHint = "Use DROP ... CASCADE to drop the dependent objects too."

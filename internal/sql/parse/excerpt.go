@@ -1,7 +1,6 @@
 package parse
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -50,16 +49,20 @@ func (s *Statement) Default(column *pg.ColumnDef, constraint *pg.Constraint) (Ex
 	if err != nil {
 		return Excerpt{}, err
 	}
-	first, _ := slices.BinarySearchFunc(tokens, constraint.Location, func(t *pg.ScanToken, at int32) int { return cmp.Compare(t.Start, at) })
-	tokens = after(tokens[first:], pg.Token_DEFAULT)
-	e := Excerpt{s.Text, tokens[:1+end(tokens, func(t *pg.ScanToken) bool {
+	tokens = after(tokens[tokenAt(tokens, constraint.Location):], pg.Token_DEFAULT)
+	return Excerpt{s.Text, tokens[:1+end(tokens, func(t *pg.ScanToken) bool {
 		return t.Token == ',' || t.Token == ';' || t.Start == column.CollClause.GetLocation() ||
 			slices.ContainsFunc(column.Constraints, func(next *pg.Node) bool { return t.Start == next.GetConstraint().Location })
-	})]}.trimmed()
+	})]}.unbracketed(), nil
+}
+
+// unbracketed drops the comments and the brackets around the whole.
+func (e Excerpt) unbracketed() Excerpt {
+	e = e.trimmed()
 	for e.tokens[0].Token == '(' && end(e.tokens[1:], func(*pg.ScanToken) bool { return false }) == len(e.tokens)-3 {
-		e = Excerpt{s.Text, e.tokens[1 : len(e.tokens)-1]}.trimmed()
+		e = Excerpt{e.text, e.tokens[1 : len(e.tokens)-1]}.trimmed()
 	}
-	return e, nil
+	return e
 }
 
 // after returns the tokens that follow a keyword outside of brackets. After a dot, any keyword is a name.

@@ -47,10 +47,7 @@ func Describe(node *pg.Node) string {
 // RefuseStatement returns the error for a kind of statement that is not supported.
 func RefuseStatement(tree *pg.Node) *sqlstate.Error {
 	refusal := sqlstate.NotSupported("%s", Describe(tree))
-	switch tree.GetNode().(type) {
-	case *pg.Node_IndexStmt:
-		refusal.Hint = "Conditions on plant, line, device, sensor and time narrow a read without one."
-	case *pg.Node_CreateExtensionStmt:
+	if tree.GetCreateExtensionStmt() != nil {
 		refusal.Hint = "time_bucket, time_bucket_gapfill, first, last and pg_stat_statements are built in."
 	}
 	return refusal

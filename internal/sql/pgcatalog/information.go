@@ -24,15 +24,15 @@ func informationTables() []*Table {
 			numeric_scale int4, datetime_precision int4, collation_name name, domain_name name, udt_catalog name=`+Database+`,
 			udt_schema name=pg_catalog, udt_name name, is_identity varchar=NO, is_generated varchar=NEVER`, columnRows),
 		define(InformationSchema, "table_constraints", constraintNameColumns+tableNameColumns+
-			"constraint_type varchar=PRIMARY KEY, is_deferrable varchar=NO, initially_deferred varchar=NO",
-			eachRelation(indexKind, func(_ *Objects, index *relation) row { return constraintRow(index) })),
+			"constraint_type varchar, is_deferrable varchar, initially_deferred varchar", eachConstraint(tableConstraint)),
 		define(InformationSchema, "key_column_usage", constraintNameColumns+tableNameColumns+
-			"column_name name, ordinal_position int4, position_in_unique_constraint int4", keyColumnRows),
-		define(InformationSchema, "constraint_column_usage", tableNameColumns+constraintNameColumns+"column_name name", keyColumnRows),
+			"column_name name, ordinal_position int4, position_in_unique_constraint int4", eachConstraint(keyColumns)),
+		define(InformationSchema, "constraint_column_usage", tableNameColumns+constraintNameColumns+"column_name name", eachConstraint(usedColumns)),
 		define(InformationSchema, "referential_constraints", constraintNameColumns+
-			"unique_constraint_schema name, unique_constraint_name name, update_rule varchar, delete_rule varchar", nil),
+			"unique_constraint_schema name, unique_constraint_name name, match_option varchar=NONE, update_rule varchar, delete_rule varchar", eachConstraint(referentialConstraint)),
 		define(InformationSchema, "table_privileges", grantColumns, grantRows),
 		define(InformationSchema, "role_table_grants", grantColumns, grantRows),
+		define(InformationSchema, "check_constraints", constraintNameColumns+"check_clause varchar", eachConstraint(checkConstraint)),
 	}
 }
 
@@ -93,18 +93,4 @@ func describeType(fields row, c catalog.Column) {
 	case t.Category() == types.DateTimeCategory || t == types.Interval:
 		fields["datetime_precision"] = min(ModifierOf(c)&lowHalf, 6)
 	}
-}
-
-func constraintRow(index *relation) row {
-	return row{"constraint_schema": index.schema, "constraint_name": index.name, "table_schema": index.schema, "table_name": index.table.name}
-}
-
-func keyColumnRows(o *Objects, _ Session, add func(row)) {
-	o.eachColumn(func(r *relation, number int, c catalog.Column) {
-		if r.kind == indexKind {
-			fields := constraintRow(r)
-			fields["column_name"], fields["ordinal_position"] = c.Name, number
-			add(fields)
-		}
-	})
 }

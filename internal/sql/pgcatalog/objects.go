@@ -47,7 +47,7 @@ const (
 	sequenceKind relationKind = "S"
 )
 
-// relation is a table, a view, a sequence or the index of a primary key.
+// relation is a table, a view, a sequence or an index.
 type relation struct {
 	oid          int64
 	schema, name string
@@ -57,18 +57,22 @@ type relation struct {
 	readers      catalog.Readers
 	// query defines a view.
 	query string
-	// index is a table's primary key, and table is what an index belongs to.
-	index, table *relation
-	// key holds the numbers of an index's columns in its table, counting from 1.
-	key []types.Value
+	// A table has a definition, and may have indexes.
+	definition *catalog.Table
+	indexes    []*relation
+	// An index has the rest.
+	table     *relation
+	index     catalog.Index
+	isPrimary bool
 }
 
 // Objects is the things in one catalog that have OIDs.
 type Objects struct {
 	catalog *catalog.Catalog
 	path    SearchPath
-	// relations is in the order of their OIDs.
-	relations []*relation
+	// These are in the order of their OIDs.
+	relations   []*relation
+	constraints []*constraint
 	// named has them by schema and name.
 	named map[[2]string]*relation
 }
@@ -93,12 +97,17 @@ func NewObjects(session Session) *Objects {
 		}
 		o.relations = append(o.relations, &relation{oid: userOID(view.ID), schema: PublicSchema, name: view.Name, kind: kind, columns: view.Columns, query: view.Query, comments: view.Comments, readers: view.Readers})
 	}
+	o.finish()
+	return o
+}
+
+func (o *Objects) finish() {
 	slices.SortFunc(o.relations, func(a, b *relation) int { return cmp.Compare(a.oid, b.oid) })
 	o.named = make(map[[2]string]*relation, len(o.relations))
 	for _, r := range slices.Backward(o.relations) {
 		o.named[[2]string{r.schema, r.name}] = r
 	}
-	return o
+	o.linkConstraints()
 }
 
 func userOID(id catalog.TableID) int64 {
@@ -111,7 +120,7 @@ func userOID(id catalog.TableID) int64 {
 }
 
 func (o *Objects) addTable(definition *catalog.Table) {
-	table := &relation{oid: userOID(definition.ID), schema: PublicSchema, name: definition.Name, kind: tableKind, comments: definition.Comments, readers: definition.Readers}
+	table := &relation{oid: userOID(definition.ID), schema: PublicSchema, name: definition.Name, kind: tableKind, definition: definition, comments: definition.Comments, readers: definition.Readers}
 	table.columns = slices.DeleteFunc(slices.Clone(definition.Columns), func(c catalog.Column) bool { return c.Hidden })
 	o.relations = append(o.relations, table)
 	for _, c := range table.columns {
@@ -119,18 +128,7 @@ func (o *Objects) addTable(definition *catalog.Table) {
 			o.relations = append(o.relations, &relation{oid: sequenceOID(s), schema: PublicSchema, name: s.Name, kind: sequenceKind})
 		}
 	}
-	index := &relation{oid: table.oid + 1, schema: PublicSchema, name: table.name + "_pkey", kind: indexKind, table: table}
-	for _, position := range definition.PrimaryKey {
-		column := definition.Columns[position]
-		if column.Hidden {
-			return
-		}
-		number := slices.IndexFunc(table.columns, func(c catalog.Column) bool { return c.Name == column.Name }) + 1
-		index.key = append(index.key, types.NewInt(int64(number)))
-		index.columns = append(index.columns, catalog.Column{Name: column.Name, Type: column.Type, Modifiers: column.Modifiers})
-	}
-	table.index = index
-	o.relations = append(o.relations, index)
+	o.addIndexes(table)
 }
 
 // Describes reports whether o was made from what a session now sees.
@@ -160,16 +158,6 @@ func (o *Objects) find(schemas []string, name string) *relation {
 func (o *Objects) isVisible(r *relation) bool {
 	found := o.find(o.path.Searched(), r.name)
 	return found != nil && found.schema == r.schema
-}
-
-func (r *relation) constraintOID() int64 { return r.oid + 1 }
-
-func (r *relation) columnList() string {
-	names := make([]string, len(r.columns))
-	for i, column := range r.columns {
-		names[i] = QuoteIdentifier(column.Name)
-	}
-	return strings.Join(names, ", ")
 }
 
 // hashedOID numbers the things that are known only by name. It is above other OIDs.
@@ -269,27 +257,4 @@ func (o *Objects) ViewDefinition(oid int64) types.Value {
 		return types.NewText(" " + r.query + ";")
 	}
 	return types.Null()
-}
-
-// ConstraintDefinition is pg_get_constraintdef.
-func (o *Objects) ConstraintDefinition(oid int64) types.Value {
-	if index := o.relation(oid - 1); index != nil && index.kind == indexKind {
-		return types.NewText("PRIMARY KEY (" + index.columnList() + ")")
-	}
-	return types.Null()
-}
-
-// IndexDefinition is pg_get_indexdef. Column 0 means the whole index.
-func (o *Objects) IndexDefinition(oid, column int64) types.Value {
-	index := o.relation(oid)
-	switch {
-	case index == nil || index.kind != indexKind:
-		return types.Null()
-	case column < 0 || column > int64(len(index.columns)):
-		return types.NewText("")
-	case column > 0:
-		return types.NewText(QuoteIdentifier(index.columns[column-1].Name))
-	}
-	return types.NewText(fmt.Sprintf("CREATE UNIQUE INDEX %s ON %s.%s USING btree (%s)",
-		QuoteIdentifier(index.name), index.schema, QuoteIdentifier(index.table.name), index.columnList()))
 }

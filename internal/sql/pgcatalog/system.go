@@ -28,19 +28,13 @@ func relationTables() []*Table {
 			indisvalid bool=t, indisready bool=t, indislive bool=t, indisreplident bool=f, indcheckxmin bool=f, indkey int2vector,
 			indcollation oidvector, indclass oidvector, indoption int2vector, indexprs text, indpred text`, eachRelation(indexKind, indexRow)),
 		define(SystemSchema, "pg_constraint", `oid oid, conname name, connamespace oid, contype char=p, condeferrable bool=f,
-			condeferred bool=f, convalidated bool=t, conrelid oid, contypid oid=0, conindid oid, conparentid oid=0, confrelid oid=0,
+			condeferred bool=f, convalidated bool=t, conrelid oid, contypid oid=0, conindid oid=0, conparentid oid=0, confrelid oid=0,
 			confupdtype char=, confdeltype char=, confmatchtype char=, conislocal bool=t, coninhcount int4=0, connoinherit bool=t,
-			conkey _int2, confkey _int2, conbin text`,
-			eachRelation(indexKind, func(_ *Objects, r *relation) row {
-				return row{
-					"oid": r.constraintOID(), "conname": r.name, "connamespace": schemaOIDs[r.schema],
-					"conrelid": r.table.oid, "conindid": r.oid, "conkey": types.NewArray(r.key),
-				}
-			})),
+			conkey _int2, confkey _int2, conbin text`, pgConstraintRows),
 		define(SystemSchema, "pg_tables", `schemaname name, tablename name, tableowner name, tablespace name, hasindexes bool,
 			hasrules bool=f, hastriggers bool=f, rowsecurity bool=f`,
 			eachRelation(tableKind, func(_ *Objects, r *relation) row {
-				return row{"schemaname": r.schema, "tablename": r.name, "tableowner": Owner, "hasindexes": r.index != nil}
+				return row{"schemaname": r.schema, "tablename": r.name, "tableowner": Owner, "hasindexes": r.indexes != nil}
 			})),
 		define(SystemSchema, "pg_views", "schemaname name, viewname name, viewowner name, definition text",
 			eachRelation(viewKind, func(o *Objects, r *relation) row {
@@ -54,18 +48,6 @@ func relationTables() []*Table {
 			eachRelation(indexKind, func(o *Objects, r *relation) row {
 				return row{"schemaname": r.schema, "tablename": r.table.name, "indexname": r.name, "indexdef": o.IndexDefinition(r.oid, 0)}
 			})),
-	}
-}
-
-func indexRow(_ *Objects, r *relation) row {
-	var collations, classes, options []types.Value
-	for _, c := range r.columns {
-		collations = append(collations, valueOf(collationOf(c.Type)))
-		classes, options = append(classes, valueOf(operatorClassOID(c.Type))), append(options, valueOf(0))
-	}
-	return row{
-		"indexrelid": r.oid, "indrelid": r.table.oid, "indnatts": len(r.key), "indnkeyatts": len(r.key), "indkey": types.NewArray(r.key),
-		"indcollation": types.NewArray(collations), "indclass": types.NewArray(classes), "indoption": types.NewArray(options),
 	}
 }
 
@@ -104,9 +86,15 @@ func (o *Objects) eachColumn(visit func(r *relation, number int, column catalog.
 func classRows(o *Objects, _ Session, add func(row)) {
 	methods := map[relationKind]int{tableKind: heapOID, indexKind: btreeOID}
 	for _, r := range o.relations {
+		var rules catalog.Rules
+		if r.definition != nil {
+			rules = r.definition.Rules
+		}
+		// psql lists foreign keys only for a table with triggers, by which PostgreSQL keeps them.
 		add(row{
+			"relchecks": len(rules.Checks), "relhastriggers": len(rules.ForeignKeys)+len(rules.References) > 0,
 			"oid": r.oid, "relname": r.name, "relnamespace": schemaOIDs[r.schema], "relowner": ownerOID,
-			"relam": methods[r.kind], "relhasindex": r.index != nil, "relkind": r.kind, "relnatts": len(r.columns), "relacl": o.accessList(r),
+			"relam": methods[r.kind], "relhasindex": r.indexes != nil, "relkind": r.kind, "relnatts": len(r.columns), "relacl": o.accessList(r),
 		})
 	}
 }
@@ -265,7 +253,7 @@ func emptyTables() (tables []*Table) {
 		{"pg_shdescription", "objoid oid, classoid oid, description text"},
 		{"pg_statistic_ext", "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxstattarget int4, stxkeys _int2, stxkind _char"},
 		{"pg_tablespace", "oid oid, spcname name, spcowner oid, spcacl _text, spcoptions _text"},
-		{"pg_trigger", "oid oid, tgrelid oid, tgparentid oid, tgname name, tgenabled char, tgisinternal bool, tgconstraint oid"},
+		{"pg_trigger", "oid oid, tgrelid oid, tgparentid oid, tgname name, tgenabled char, tgisinternal bool, tgconstraint oid, tgfoid oid"},
 	} {
 		tables = append(tables, define(SystemSchema, table[0], table[1], nil))
 	}

@@ -128,6 +128,9 @@ func listDefinitions(c *catalog.Catalog, hidden func(catalog.TableID) int64, isO
 			}
 		}
 	}
+	for _, rule := range pgcatalog.Rules(c) {
+		add("rule", rule.Table+"."+rule.Name, rule.Statement)
+	}
 	for name, value := range settings.Cluster(c) {
 		if usual, _ := settings.GetCluster(catalog.New(), name); value != usual && name != settings.RetentionSetting {
 			add("setting", name, fmt.Sprintf("ALTER SYSTEM SET %s = %s", name, literal(value)))

@@ -144,7 +144,7 @@ func (p Part) objects() []object {
 func checkKinds(definitions []client.Definition) error {
 	for _, d := range definitions {
 		switch d.Kind {
-		case client.SeriesTable, client.TextTable, client.RowTable, client.RejectedTable, client.View, client.Rollup, client.FrozenTable, client.Resume, client.Sequence, client.Setting, client.Retention:
+		case client.SeriesTable, client.TextTable, client.RowTable, client.RejectedTable, client.View, client.Rollup, client.FrozenTable, client.Resume, client.Rule, client.Sequence, client.Setting, client.Retention:
 		default:
 			return fmt.Errorf("%q is of the kind %q, which this program does not know; run a newer shoal", d.Name, d.Kind)
 		}

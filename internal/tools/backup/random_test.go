@@ -231,6 +231,28 @@ func (m *schemaMaker) createRefreshed() {
 	}
 }
 
+// changeRules adds or drops an index or a constraint, or alters a column.
+func (m *schemaMaker) changeRules() {
+	table, name := m.table(), client.Quote(pick(m, "rule", "Odd \"rule", "check"))
+	columns := append(slices.Sorted(maps.Keys(m.tables[table])), "n", "device")
+	table, column := client.Quote(table), client.Quote(pick(m, columns...))
+	switch m.IntN(8) {
+	case 0, 1:
+		m.try("CREATE %s %s ON %s (%s %s)", pick(m, "INDEX", "INDEX", "UNIQUE INDEX"), pick(m, "", name), table, column, pick(m, "", "DESC", ", plant"))
+	case 2:
+		m.try("ALTER TABLE %s ADD %s UNIQUE (%s)", table, pick(m, "", "CONSTRAINT "+name), pick(m, "n", column))
+	case 3:
+		m.try("ALTER TABLE %s ADD %s CHECK ((%s::text <> 'it''s not') /* ) */)", table, pick(m, "", "CONSTRAINT "+name), column)
+	case 4, 5:
+		m.try("ALTER TABLE %s ADD FOREIGN KEY %s %s", table, fmt.Sprintf(pick(m, "(plant, line, device) REFERENCES %s", "(n) REFERENCES %s (n)"), pick(m, table, client.Quote(m.table()))),
+			pick(m, "", "ON DELETE CASCADE", "ON UPDATE SET NULL DEFERRABLE INITIALLY DEFERRED"))
+	case 6:
+		m.try("ALTER TABLE %s ALTER %s %s", table, column, pick(m, "SET NOT NULL", "DROP NOT NULL", "DROP DEFAULT", "TYPE text", "TYPE int8"))
+	default:
+		m.try("ALTER TABLE %s RENAME CONSTRAINT %s TO %s", table, strings.TrimSuffix(table, `"`)+`_pkey"`, name)
+	}
+}
+
 // changeAccess changes who may read what, and the names that clients may use.
 func (m *schemaMaker) changeAccess() {
 	name := pick(m, "ann", "Odd \"name", "user")
@@ -281,6 +303,9 @@ func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
 			}
 			for range 8 {
 				pick(m, m.changeFeed, m.changeFeed, m.changeRows, m.createRefreshed)()
+			}
+			for range steps / 4 {
+				pick(m, m.changeRules, m.changeRules, m.changeRules, m.changeRows, m.alter)()
 			}
 			if seed >= plain {
 				m.try("ALTER TABLE readings RESET (retention)")

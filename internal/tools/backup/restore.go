@@ -61,6 +61,10 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 				return err
 			}
 		}
+		refused, err := restoreRules(ctx, connection, manifest)
+		if err != nil {
+			return err
+		}
 		settings, doubtful, err := schema.chooseSettings(ctx, connection)
 		if err != nil {
 			return err
@@ -73,7 +77,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 			}
 		}
 		unset, err := restoreSettings(ctx, connection, settings)
-		omitted = slices.Concat(omitted, doubtful, unset)
+		omitted = slices.Concat(omitted, refused, doubtful, unset)
 		return err
 	}))
 	if err == nil {

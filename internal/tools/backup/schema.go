@@ -126,7 +126,7 @@ func dropAll(ctx context.Context, connection *pgx.Conn, existing, kept []client.
 	var tables, quoted, drops []string
 	for _, definition := range slices.Backward(existing) {
 		switch definition.Kind {
-		case client.Setting, client.Retention, client.Sequence, client.Resume:
+		case client.Setting, client.Retention, client.Sequence, client.Resume, client.Rule:
 			continue
 		case client.View, client.Rollup:
 			return fmt.Errorf("the cluster has the view %s; restore into a new cluster", client.Quote(definition.Name))

@@ -62,6 +62,8 @@ func belongsTo(d client.Definition, table string) bool {
 	case client.Sequence:
 		owner, _ := d.SequenceOwner()
 		return owner == client.Quote(table) || owner == table && !strings.HasPrefix(owner, `"`)
+	case client.Rule:
+		return ruleOf(d).table == table
 	case client.Setting:
 		if isGrant(d) {
 			return grantedRelation(d) == table
@@ -93,9 +95,12 @@ func (s *schemaMaker) replaceTables(ctx context.Context, connection *pgx.Conn, b
 	if i := slices.IndexFunc(replaced, func(d client.Definition) bool { return d.Kind == client.Rollup }); i >= 0 {
 		return fmt.Errorf("the cluster's roll-up %s would be lost; rename it and its table first%s", client.Quote(replaced[i].Name), rebinding(before, names))
 	}
+	if err := checkUnreferred(before, names); err != nil {
+		return err
+	}
 	// A table of rows that is as the backup has it stays, and with it the roll-ups that join it.
 	kept := slices.DeleteFunc(slices.Clone(replaced), func(d client.Definition) bool {
-		return d.Kind != client.RowTable || !slices.Contains(manifest.Definitions, d)
+		return d.Kind != client.RowTable || !slices.Contains(manifest.Definitions, d) || hasRules(before, d.Name)
 	})
 	columns, err := columnsOf(ctx, connection, replaced)
 	if err != nil {

@@ -140,6 +140,7 @@ const (
 	Rollup        = "rollup"
 	FrozenTable   = "frozen"
 	Resume        = "resume"
+	Rule          = "rule"
 	Sequence      = "sequence"
 	Setting       = "setting"
 	Retention     = "retention"

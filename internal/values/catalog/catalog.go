@@ -127,6 +127,9 @@ type Table struct {
 	QualityCodes quality.Codes `json:",omitempty"`
 	Readers      Readers       `json:",omitempty"`
 	Feed         Feed          `json:",omitzero"`
+	Rules        Rules         `json:",omitzero"`
+	// IsEntries marks the table of an index's entries, which bears the name of the index's table. No stored table has it.
+	IsEntries bool `json:"-"`
 }
 
 // The positions of a series table's columns.
@@ -156,9 +159,6 @@ func (t *Table) Key(row []types.Value) (device keys.Key, rowKey string) {
 	}
 	return device, string(encoded)
 }
-
-// KeyName returns the name of the primary key's constraint.
-func (t *Table) KeyName() string { return t.Name + "_pkey" }
 
 // HasHiddenKey reports whether the table was created without a primary key.
 func (t *Table) HasHiddenKey() bool { return t.Columns[t.PrimaryKey[0]].Hidden }
@@ -275,15 +275,15 @@ func cloneEntries[T any](entries map[string]*T) map[string]*T {
 	return clone
 }
 
-// TableByID returns the table with the given id, or nil if it has been dropped. It may be a pending one.
+// TableByID returns the table with the given id, or nil if it has been dropped. It may be a pending one, or an index's entries.
 func (c *Catalog) TableByID(id TableID) *Table {
 	if table := c.byID[id]; table != nil {
 		return table
 	}
 	if c.byID == nil {
 		for _, table := range c.Tables {
-			if table.ID == id {
-				return table
+			if found := table.stored(id); found != nil {
+				return found
 			}
 		}
 		for _, view := range c.Views {

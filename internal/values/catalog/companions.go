@@ -93,6 +93,7 @@ func (c *Catalog) Empty(table *Table) {
 	delete(c.Retentions, old)
 	c.SetRetention(id, retention)
 	table.ID = id
+	c.EmptyIndexes(table)
 }
 
 // LateReadings returns the table's option of that name.

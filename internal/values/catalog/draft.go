@@ -72,10 +72,10 @@ const settingsSubject, usersSubject Subject = "the cluster's settings", "the use
 func relationSubject(name string) Subject { return Subject(fmt.Sprintf("relation %q", name)) }
 
 // Removed lists the stored tables that the draft drops, replaces or renames, in whole or in one of their columns, by name.
-// Those are the ones that it must lock, and so are those that it gives a feed.
+// Those are the ones that it must lock, and so are those that it gives a feed or other rules.
 func (d Draft) Removed() (tables []*Table) {
 	for _, name := range slices.Sorted(maps.Keys(d.Base.Tables)) {
-		if old, next := d.Base.Tables[name], d.Edited.Tables[name]; old.ID < FirstPrivateID && (next == nil || next.ID != old.ID || !next.KeepsColumnsOf(old) || next.Feed.IsOn() && next.Feed.Since != old.Feed.Since) {
+		if old, next := d.Base.Tables[name], d.Edited.Tables[name]; old.ID < FirstPrivateID && (next == nil || next.ID != old.ID || !next.KeepsColumnsOf(old) || !next.KeepsRulesOf(old) || next.Feed.IsOn() && next.Feed.Since != old.Feed.Since) {
 			tables = append(tables, old)
 		}
 	}
@@ -95,7 +95,7 @@ func (d Draft) Subjects() (subjects []Subject) {
 		if view := d.Edited.Views[name]; view != nil {
 			names = append(append(names, namesOf(view.Uses)...), d.Edited.ViewsUnder(view)...)
 		}
-		names = append(names, d.Edited.Tables[name].sequences()...)
+		names = append(names, d.Edited.Tables[name].ownedNames()...)
 	}
 	for _, name := range distinct(names) {
 		subjects = append(subjects, relationSubject(name))
@@ -192,7 +192,7 @@ func (d Draft) brokenLink(before, merged *Catalog, changed []string) Subject {
 	}
 	owners := map[string]string{}
 	for _, name := range changed {
-		for _, sequence := range merged.Tables[name].sequences() {
+		for _, sequence := range merged.Tables[name].ownedNames() {
 			owners[sequence] = name
 		}
 	}
@@ -200,7 +200,7 @@ func (d Draft) brokenLink(before, merged *Catalog, changed []string) Subject {
 		if table.Source != 0 && merged.TableByID(table.Source) == nil {
 			return relationSubject(table.RollupName())
 		}
-		for _, sequence := range table.sequences() {
+		for _, sequence := range table.ownedNames() {
 			if owner, taken := owners[sequence]; taken && owner != name {
 				return relationSubject(sequence)
 			}
@@ -240,8 +240,9 @@ func sameColumns(a, b relation, width int) bool {
 	return exists && len(found) >= width && slices.EqualFunc(seen[:width], found[:width], func(x, y Column) bool { return x.Name == y.Name && x.Type == y.Type })
 }
 
-// sequences returns the names of a table's sequences. The table may be nil.
-func (t *Table) sequences() (names []string) {
+// ownedNames returns those of a table's sequences and indexes. The table may be nil.
+func (t *Table) ownedNames() []string {
+	names := t.indexNames()
 	for i := 0; t != nil && i < len(t.Columns); i++ {
 		if s := t.Columns[i].Sequence; s != nil {
 			names = append(names, s.Name)
@@ -310,6 +311,10 @@ func (c *Catalog) eachID(visit func(*TableID)) {
 		visit(&table.Text)
 		visit(&table.Source)
 		visitReaders(&table.Readers)
+		table.Rules.Indexes = slices.Clone(table.Rules.Indexes)
+		for i := range table.Rules.Indexes {
+			visit(&table.Rules.Indexes[i].ID)
+		}
 	}
 	c.Restoring = slices.Clone(c.Restoring)
 	for i := range c.Restoring {
@@ -372,7 +377,8 @@ func withAdded(stored, added []Column) []Column {
 		for n := 1; has(stored, c.Name) && has(all, name); n++ {
 			name = fmt.Sprint(strings.ToValidUTF8(c.Name[:min(len(c.Name), longestStem)], ""), "_", n)
 		}
-		all[len(stored)+i].Name = name
+		// The older rows get their values only with the commit.
+		all[len(stored)+i].Name, all[len(stored)+i].NotNull = name, c.NotNull && !c.Missing.IsNull()
 	}
 	return all
 }

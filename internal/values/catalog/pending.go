@@ -1,6 +1,9 @@
 package catalog
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Changes is what some definitions do, in a form that can be stored. It never changes.
 type Changes struct {
@@ -134,10 +137,8 @@ func (c *Catalog) EndPending(key uint64, commits bool, now int64) bool {
 func (c *Catalog) pendingTable(id TableID) *Table {
 	for _, p := range c.Pending {
 		for _, next := range p.Changes.Relations {
-			if next.Table != nil && next.Table.ID == id {
-				return next.Table
-			} else if table := next.View.tableByID(id); table != nil {
-				return table
+			if found := cmp.Or(next.Table.stored(id), next.View.tableByID(id)); found != nil {
+				return found
 			}
 		}
 	}
@@ -152,7 +153,7 @@ func (c *Catalog) LockHolder(id TableID) uint64 {
 		if table == nil || id >= FirstPrivateID {
 			break
 		}
-		if next, changes := p.Changes.Relations[table.Name]; slices.Contains(p.Locked, id) || changes && (next.Table == nil || next.Table.ID != id) {
+		if next, changes := p.Changes.Relations[table.Name]; slices.Contains(p.Locked, id) || changes && next.Table.stored(id) == nil {
 			return key
 		}
 	}

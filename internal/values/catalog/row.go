@@ -10,6 +10,14 @@ import (
 	"shoal/internal/values/types"
 )
 
+// Holds reports whether a value of the column's kind is within its type's range, and is not a NULL that it forbids.
+func (c *Column) Holds(v types.Value) bool {
+	if v.Kind() == types.KindInt && (c.Type == types.Int2 || c.Type == types.Int4) {
+		return max(v.Int(), ^v.Int()) <= LargestSerial(c.Type)
+	}
+	return !c.NotNull || !v.IsNull()
+}
+
 // CheckRow fails for a new row that the table cannot hold, or that is of a plant which its writer may not change.
 func (t *Table) CheckRow(row []types.Value, plants Plants) error {
 	for i := range t.Columns {

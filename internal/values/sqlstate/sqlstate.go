@@ -50,11 +50,13 @@ type Error struct {
 	Position int
 	// Routine is the function of PostgreSQL's by whose name drivers know this error, if they do.
 	Routine string
+	// Table and Constraint are what a row has violated, if they are known.
+	Table, Constraint string
 }
 
 func (e *Error) Error() string { return e.Message }
 
-// Append encodes all but the position and routine, for another node.
+// Append encodes the code and the texts, for another node.
 func (e *Error) Append(dst []byte) []byte {
 	for _, field := range []string{e.Code, e.Message, e.Detail, e.Hint} {
 		dst = wire.AppendBytes(dst, field)

@@ -1,0 +1,21 @@
+package recovery
+
+import (
+	"context"
+
+	"shoal/internal/values/catalog"
+)
+
+// loseIndexes empties all indexes before any range of data is revived, since a range may then lack entries whose rows another has.
+func (s service) loseIndexes(ctx context.Context, plan Plan) error {
+	if len(plan.Revive) == 0 || !s.meta.Catalog().Clone().LoseIndexes() {
+		return nil
+	}
+	if err := s.awaitClock(ctx); err != nil {
+		return err
+	}
+	return s.meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		c.LoseIndexes()
+		return nil
+	})
+}
