@@ -52,7 +52,8 @@ func cached[T interface{ bytes() int64 }](f Files, key cacheKey, load func() (T,
 	const patience = 50 * time.Millisecond
 	c := f.Cache
 	value := c.get(key)
-	if value == nil && !f.isProbe {
+	// Background work may rest at any pause, so no query waits for it.
+	if value == nil && !f.isProbe && (f.Task == nil || f.Task.Reads) {
 		loaded, isFirst := c.begin(key)
 		if isFirst {
 			defer c.end(key, loaded)
