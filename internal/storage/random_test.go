@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -138,15 +139,16 @@ type node struct {
 }
 
 type world struct {
-	t       *testing.T
-	random  *rand.Rand
-	model   *model
-	nodes   []*node
-	log     []entry
-	stamp   topology.Stamp
-	cutoff  int64
-	lastID  topology.RangeID
-	devices []keys.Key
+	unfinalized atomic.Bool
+	t           *testing.T
+	random      *rand.Rand
+	model       *model
+	nodes       []*node
+	log         []entry
+	stamp       topology.Stamp
+	cutoff      int64
+	lastID      topology.RangeID
+	devices     []keys.Key
 	// prepared holds the transactions whose intents remain, and known their decisions.
 	prepared []command.Change
 	known    map[command.RequestID]command.Decision
@@ -185,7 +187,7 @@ func startWorld(t *testing.T, seed uint64, isNew bool) *world {
 }
 
 func (w *world) open(fs vfs.FS) *Store {
-	return must(Open(Options{FS: fs, Dir: "data", Logger: slog.New(slog.DiscardHandler), Segments: w.sealing.folder, Unmigrated: !w.isNew}))
+	return must(Open(Options{FS: fs, Dir: "data", Logger: slog.New(slog.DiscardHandler), Segments: w.sealing.folder, Unmigrated: !w.isNew, Unfinalized: w.unfinalized.Load}))
 }
 
 func (w *world) close() {

@@ -50,6 +50,7 @@ func TestRandomHistoriesWithTotals(t *testing.T) {
 					defer w.close()
 					w.addDenseLine()
 					for round := range 120 {
+						w.unfinalized.Store(seed%3 == 1 && round < 80)
 						w.appendDensely(epoch + int64(round+1)*240*second)
 						w.appendFromFarBehind()
 						step(w)
