@@ -17,6 +17,8 @@ const (
 	quickPeers, quickRoundTrip = 8, 2 * time.Millisecond
 	// A period allows that much for each range that closes ahead.
 	periodPerRange = tickInterval / 128
+	// A beat comes so long after a round of the clock at any tempo, when the writes which that round let go have reached their leaders.
+	afterRound = 2 * time.Millisecond
 	// maxGather is the longest that the entries of a beat wait for those of the other nodes.
 	maxGather = 2 * time.Millisecond
 )
@@ -76,7 +78,7 @@ func (b *beat) wake() {
 func (b *beat) schedule() {
 	switch h := b.host; {
 	case h.now < h.busyUntil:
-		_, in := h.clock.Next(clock.Ticks(b.step()), b.step()/4)
+		_, in := b.next(b.step())
 		b.wakeIn(in)
 	case len(h.ordered)+len(h.liveness.peers) == 0:
 		// A spare node has nothing to time, and wakes with its other periodic jobs.
@@ -86,11 +88,21 @@ func (b *beat) schedule() {
 	}
 }
 
+// next returns the stamp of the next beat of a period that is not too near, and the time until then.
+func (b *beat) next(period time.Duration) (topology.Stamp, time.Duration) {
+	soonest := b.step() / 4
+	stamp, in := b.host.clock.Next(clock.Ticks(period), soonest)
+	if stamp, in = stamp+clock.Ticks(afterRound), in+afterRound; in-period >= soonest {
+		return stamp - clock.Ticks(period), in - period
+	}
+	return stamp, in
+}
+
 func (b *beat) strike() {
 	h := b.host
 	b.period = b.choosePeriod()
 	b.patient, b.usuallyPatient = 0, b.usuallyPatient+(float64(b.patient)-b.usuallyPatient)/16
-	stamp, in := h.clock.Next(clock.Ticks(b.period), b.step()/4)
+	stamp, in := b.next(b.period)
 	b.nextStamp, b.nextAt = stamp, h.now+in
 	for _, r := range h.ordered {
 		if r.leading != nil && r.usable() {
