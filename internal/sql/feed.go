@@ -46,10 +46,10 @@ type feedCall struct {
 	fromPresent bool
 	patience    time.Duration
 	follows     bool
-	rows        [][]types.Value
+	page        feed.Page
 }
 
-// withChanges returns the program to run in the place of p. If that calls shoal.changes, held gets the memory of its rows.
+// withChanges returns the program to run in the place of p. If that calls shoal.changes, held gets the memory of its changes.
 func (x *execution) withChanges(p *program, held *memory.Reservation) (_ *program, err error) {
 	if p.feed == nil {
 		return p, nil
@@ -66,11 +66,37 @@ func (x *execution) withChanges(p *program, held *memory.Reservation) (_ *progra
 	} else if page, err = x.awaitChanges(call); err != nil {
 		return nil, err
 	}
-	call.after = page.End
-	if call.rows, err = call.Rows(page); err != nil {
-		return nil, err
+	call.after, call.page = page.End, page
+	return p, held.Resize(int64(page.Bytes()))
+}
+
+// streamedRows is exec.Env.Streamed for the statement's call.
+func (x *execution) streamedRows(name string, emit func([][]types.Value) error) (claimed bool, _ error) {
+	if name != bind.FeedTable {
+		return false, nil
 	}
-	return p, held.Resize(Footprint(call.rows))
+	return true, x.feed.Rows(x.feed.page, emit)
+}
+
+// startFeed moves the statement to a snapshot that can give a call its first position.
+func (x *execution) startFeed(call *feedCall) error {
+	if call.IsStarted(x.snapshot.Catalog) {
+		return nil
+	}
+	x.session.recent = sharedSnapshot{}
+	backend.TimesheetOf(x.ctx).ExpectManySteps()
+	cpu.From(x.ctx).Pause()
+	if err := call.Start(x.ctx, x.config().Writer, x.config().Schema, x.snapshot.Catalog); err != nil {
+		return err
+	}
+	if x.session.transaction.snapshot.Catalog == nil {
+		if err := x.renewSnapshot(call.uses); err != nil || call.IsStarted(x.snapshot.Catalog) {
+			return err
+		}
+	}
+	err := sqlstate.Errorf(sqlstate.Conflict, "the feed of %q has started only after the transaction's snapshot", call.table.Name)
+	err.Hint = sqlstate.RetryHint
+	return err
 }
 
 // plant returns the one plant that is read, or NULL.
@@ -110,9 +136,10 @@ func (x *execution) callFeed(p *feedPlan) (*feedCall, error) {
 		return nil, sqlstate.Errorf(pgerrcode.InvalidParameterValue, "wait cannot be negative, nor 0 with follow")
 	case call.patience > 0 && (t.snapshot.Catalog != nil || t.HasWork()) && (call.follows || !call.fromPresent):
 		return nil, sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "shoal.changes cannot wait in a transaction that has changed something, or is above READ COMMITTED; commit first, or give no wait")
-	case !call.fromPresent && args[bind.FeedAfter].Text() == "now":
+	case call.fromPresent || args[bind.FeedAfter].Text() == "now":
+		err = x.startFeed(call)
 		call.after = feed.PositionOf(x.snapshot)
-	case !call.fromPresent:
+	default:
 		call.after, err = call.Parse(args[bind.FeedAfter].Text())
 	}
 	return call, err
@@ -187,7 +214,7 @@ func following(run func(*execution) (string, error), flush func() error) func(*e
 			if tag, err := run(x); err != nil || x.feed == nil || !x.feed.follows {
 				return tag, err
 			}
-			x.feed.rows = nil
+			x.feed.page = feed.Page{}
 			x.endHold()
 			if err := flush(); err != nil {
 				return "", err

@@ -126,7 +126,7 @@ func (x *execution) queryEnv(p *program) (*exec.Env, error) {
 		env.Snapshot = unhide(env.Snapshot, id)
 	}
 	if p.virtual {
-		env.Virtual, env.Growing = x.virtualRows, x.keptRows
+		env.Virtual, env.Growing, env.Streamed = x.virtualRows, x.keptRows, x.streamedRows
 	}
 	t := &x.session.transaction
 	if len(p.tables) > 0 {
@@ -165,9 +165,6 @@ func (x *execution) noteRead(id catalog.TableID) {
 func (x *execution) virtualRows(qualified string) ([][]types.Value, error) {
 	if qualified == bind.InputTable {
 		return x.input, nil
-	}
-	if qualified == bind.FeedTable {
-		return x.feed.rows, nil
 	}
 	schema, name, _ := strings.Cut(qualified, ".")
 	if schema == system.Schema {

@@ -24,6 +24,7 @@ type appender struct {
 	finder   group.Finder
 	writer   series.Writer
 	archiver legacy.Archiver
+	log      packWriter
 	// pacer counts only new sensors, which take many times as long as readings.
 	pacer cpu.Pacer
 
@@ -100,6 +101,9 @@ func (a *appender) add(stamp topology.Stamp) (result command.Result, err error) 
 	}
 	if len(e.Append) > 0 && err == nil {
 		err = a.appendRuns(e.Append, stamp, late, &result)
+	}
+	if err == nil {
+		err = a.logAdded(stamp, &result)
 	}
 	if e.Notes && err == nil {
 		err = a.findMet(late, result.Skipped)

@@ -72,10 +72,12 @@ func (r *Range) applyChange(stamp topology.Stamp, change *command.Change) (comma
 		case kind == command.DropTable:
 			r.noteFreed(freeing{change.Table, allTimes, stamp})
 			r.dropTable(change.Table)
-		case kind != command.ForgetSensors && kind != command.ForgetRejected:
+		case kind != command.ForgetSensors && kind != command.ForgetRejected && !kind.SwitchesLogging():
 			return rows.Apply(change)
 		case !r.span.Covers(change.Span):
 			return status(command.OutOfSpan)
+		case kind.SwitchesLogging():
+			r.switchLogging(change)
 		case kind == command.ForgetRejected:
 			c.forgetRejected(change)
 		default:

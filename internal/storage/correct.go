@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -86,7 +87,7 @@ func (a *appender) applyDeletion(stamp topology.Stamp, encoded []byte) (command.
 	}
 	outdated := false
 	err = a.eachNamed(d, func(s correctedSensor, named command.SensorTombstones) {
-		outdated = outdated || len(named.Tombstones) > 0 && named.Tombstones[0].Flattened != s.Flattened
+		outdated = outdated || len(named.Tombstones) > 0 && named.Tombstones[0].Flattened != s.Flattened || d.Checked != 0 && a.lacksReadings(d.Table, named)
 		if d.Checked != 0 && s.Backfilled > d.Checked && s.mayHaveLost(named, d.Checked) {
 			a.hold(named.Device)
 		}
@@ -110,6 +111,8 @@ func (a *appender) applyDeletion(stamp topology.Stamp, encoded []byte) (command.
 
 // delete leaves held devices alone.
 func (a *appender) delete(d *command.Deletion, stamp topology.Stamp) error {
+	a.beginPacks(d.Table, stamp, true)
+	defer a.endPack()
 	return a.eachNamed(d, func(s correctedSensor, named command.SensorTombstones) {
 		if !a.held[named.Device] && a.addTombstones(s, named, stamp) {
 			s.Barred = s.Barred.Joined()
@@ -166,6 +169,9 @@ func (a *appender) addTombstones(s correctedSensor, named command.SensorTombston
 		}
 		if w, covered := dead.Covering(t.From); t.To > newest || covered && w.To >= t.To {
 			continue
+		}
+		if isOn, _ := logging(a.r.tables, s.table); isOn && t.Readings != "" {
+			a.failure = cmp.Or(a.failure, a.logDeleted(named, t, dead))
 		}
 		s.Layers[layer], s.Latest, added = append(s.Layers[layer], corrections.Tombstone{Window: t.Window, Stamp: stamp}), max(s.Latest, t.To), true
 		if t.Barred > 0 {

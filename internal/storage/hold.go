@@ -33,7 +33,7 @@ func (a *appender) findHeld(stamp topology.Stamp) error {
 		return err
 	}
 	err := a.holdNamed(e.Replaced, func(s correctedSensor, named command.SensorTombstones) (bool, error) {
-		if s.Changed > e.Checked || len(s.Layers) >= a.maxLayers() {
+		if s.Changed > e.Checked || len(s.Layers) >= a.maxLayers() || a.lacksReadings(s.table, named) {
 			return true, nil
 		}
 		return a.waitsForDelete(named.Device, s, stamp)

@@ -420,6 +420,7 @@ func (r *Range) dropTable(table catalog.TableID) {
 	if keyspace.CanLog(table) && slices.Contains(r.tables, keyspace.LogTable(table)) {
 		defer r.dropTable(keyspace.LogTable(table))
 	}
+	r.stopLogging(table)
 	held := slices.Contains(r.tables, table)
 	r.dropped = union(r.dropped, table)
 	r.tables = slices.DeleteFunc(slices.Clone(r.tables), func(other catalog.TableID) bool {
@@ -445,7 +446,8 @@ func (r *Range) dropTable(table catalog.TableID) {
 // Tables lists the tables that the range may hold data of.
 func (r *Range) Tables() []catalog.TableID {
 	return slices.DeleteFunc(slices.Clone(r.published.Load().tables), func(t catalog.TableID) bool {
-		return t == keyspace.RequestTable || keyspace.IsLayerTable(t) || keyspace.IsIdleTable(t) || keyspace.IsPackMarker(t) || keyspace.IsLogTable(t)
+		_, isMarker := keyspace.LoggingOwner(t)
+		return isMarker || t == keyspace.RequestTable || keyspace.IsLayerTable(t) || keyspace.IsIdleTable(t) || keyspace.IsPackMarker(t) || keyspace.IsLogTable(t)
 	})
 }
 

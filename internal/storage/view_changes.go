@@ -20,11 +20,13 @@ import (
 
 var _ scan.ChangeBatch = (*batch)(nil)
 
-// LoggedTables lists the tables of whose changes the range may hold a log.
+// LoggedTables lists the tables of whose changes the range may hold a log, or would keep one.
 func (r *Range) LoggedTables() (tables []catalog.TableID) {
 	for _, id := range r.published.Load().tables {
 		if owner, isLog := keyspace.LogOwner(id); isLog {
-			tables = append(tables, owner)
+			tables = union(tables, owner)
+		} else if owner, isMarker := keyspace.LoggingOwner(id); isMarker {
+			tables = union(tables, owner)
 		}
 	}
 	return tables

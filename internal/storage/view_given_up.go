@@ -133,6 +133,8 @@ func (b *batch) givenUp(table *catalog.Table, sensor int, device int32, window s
 		}
 		found.Readings = append(found.Readings, reading)
 	}
-	found.Tombstones, err = b.Tombstones(table.ID, sensor, device, windows, window.From)
-	return found, err
+	if found.Tombstones, err = b.Tombstones(table.ID, sensor, device, windows, window.From); err != nil {
+		return found, err
+	}
+	return found, b.ListReadings(table.ID, sensor, device, found.Tombstones, window.From)
 }

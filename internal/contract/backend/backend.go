@@ -124,6 +124,9 @@ type Writer interface {
 	// Barrier takes tables of rows that the catalog has locked. When it returns, each Save that changes one
 	// of them is visible, or is applied to no table while the lock lasts, except those of its holder.
 	Barrier(ctx context.Context, tables []*catalog.Table) error
+	// SetLogging has the ranges of a span log a series table's readings if it has a feed, and else stop. The table is as a version
+	// of the catalog has it. When it returns, they log every write that later snapshots lack.
+	SetLogging(ctx context.Context, table *catalog.Table, version uint64, span keys.Span) error
 	// AwaitVisible returns once every later snapshot is at or above stamp.
 	AwaitVisible(ctx context.Context, stamp topology.Stamp) error
 }

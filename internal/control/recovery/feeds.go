@@ -6,9 +6,9 @@ import (
 	"shoal/internal/values/catalog"
 )
 
-// restartFeeds ends the positions of all feeds before any range of data is revived, since their readers may have seen changes that are then lost.
-func (s service) restartFeeds(ctx context.Context, plan Plan) error {
-	if len(plan.Revive) == 0 || len(s.meta.Catalog().Feeds()) == 0 {
+// restartFeeds ends the positions of all feeds before any range is revived or segment given up, since their readers may have seen what is then lost.
+func (s service) restartFeeds(ctx context.Context) error {
+	if len(s.meta.Catalog().Feeds()) == 0 {
 		return nil
 	}
 	if err := s.awaitClock(ctx); err != nil {

@@ -239,7 +239,7 @@ func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan
 		}
 		done.RestartClock = true
 	}
-	if err := errors.Join(s.restartFeeds(ctx, plan), s.loseIndexes(ctx, plan)); err != nil {
+	if err := errors.Join(s.restartFeeds(ctx), s.loseIndexes(ctx, plan)); err != nil {
 		return err
 	}
 	if err := s.reviveData(ctx, plan.Lost, done); err != nil {

@@ -36,7 +36,7 @@ func (s *readingStream) backfill(ctx context.Context, snapshot backend.Snapshot,
 	for tries, heldRounds := 0, 0; len(sorted) > 0 && tries < backfillTries; {
 		round, err := s.planRound(ctx, snapshot, sorted, begun)
 		if err == nil && heldRounds > 0 {
-			round.kept, err = s.locateClaims(ctx, snapshot, round.terms.Checked, round.kept)
+			round.kept, err = s.locateClaims(ctx, snapshot, round.terms.Checked, round.kept, false)
 		}
 		if err != nil {
 			return nil, err
@@ -235,7 +235,7 @@ func (b *backfills) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int
 	var replaced, kept claims
 	for next, size := within.Start, 0; next < within.End && size < commandBytes; next = b.First(covered.End) {
 		device := keys.Point(next)
-		size += chunkSize(readingsIn(b.late, device)) + chunkSize(readingsIn(b.ahead, device)) + b.kept.of(next).size()
+		size += chunkSize(readingsIn(b.late, device)) + chunkSize(readingsIn(b.ahead, device)) + b.kept.of(next).size() + b.replaced.of(next).listed()
 		replaced, kept = append(replaced, b.replaced.of(next)...), append(kept, b.kept.of(next)...)
 		covered.End = next.Next()
 	}

@@ -39,6 +39,14 @@ func (c claims) size() (size int) {
 	return size
 }
 
+// listed returns what the readings that come with their tombstones take.
+func (c claims) listed() (bytes int) {
+	for i := range c {
+		bytes += listedBytes(&c[i].SensorTombstones)
+	}
+	return bytes
+}
+
 func (c claims) endsWithSensorOf(r *backend.Reading) bool {
 	n := len(c) - 1
 	return n >= 0 && c[n].Sensor == r.Sensor && c[n].Device == r.Device && c[n].table == r.Table
@@ -80,7 +88,7 @@ func (c claims) parts(yield func(claims) bool) {
 	for len(c) > 0 {
 		count := 0
 		for size := 0; count < len(c) && size < claimBytes; count++ {
-			size += c[count : count+1].size()
+			size += c[count:count+1].size() + c[count:count+1].listed()
 		}
 		if !yield(c[:count]) {
 			return
@@ -121,7 +129,7 @@ func (s *readingStream) locateOverwritten(ctx context.Context, snapshot backend.
 			doomed = doomed.adding(&b.overwriting[i])
 		}
 	}
-	b.replaced, err = s.locateClaims(ctx, snapshot, b.terms.Checked, doomed)
+	b.replaced, err = s.locateClaims(ctx, snapshot, b.terms.Checked, doomed, true)
 	for _, sensor := range b.replaced {
 		for i := range sensor.Tombstones {
 			sensor.Tombstones[i].Barred = 0
@@ -131,7 +139,7 @@ func (s *readingStream) locateOverwritten(ctx context.Context, snapshot backend.
 }
 
 // locateClaims turns the windows of some claims into those of each layer that has readings there at a stamp.
-func (s *readingStream) locateClaims(ctx context.Context, snapshot backend.Snapshot, checked topology.Stamp, all claims) (located claims, _ error) {
+func (s *readingStream) locateClaims(ctx context.Context, snapshot backend.Snapshot, checked topology.Stamp, all claims, toApply bool) (located claims, _ error) {
 	snapshot.Stamp = checked
 	asked := map[catalog.TableID][]backend.Deletion{}
 	for _, one := range all {
@@ -142,7 +150,7 @@ func (s *readingStream) locateClaims(ctx context.Context, snapshot backend.Snaps
 		asked[one.table] = append(asked[one.table], e)
 	}
 	for _, table := range slices.Sorted(maps.Keys(asked)) {
-		found, err := s.writer.locate(ctx, snapshot, table, asked[table])
+		found, err := s.writer.locate(ctx, snapshot, table, asked[table], toApply)
 		if err != nil {
 			return nil, err
 		}

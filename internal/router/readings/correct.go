@@ -110,18 +110,24 @@ func (w *Writer) locateInParts(ctx context.Context, snapshot backend.Snapshot, t
 		for ; count < len(doomed) && windows < locateWindows; count++ {
 			windows += len(doomed[count].Windows)
 		}
-		found, err := w.locate(deadline.WithArrival(ctx, w.scheduler, large), snapshot, table, doomed[:count])
+		found, err := w.locate(deadline.WithArrival(ctx, w.scheduler, large), snapshot, table, doomed[:count], true)
+		if all, doomed = append(all, found...), doomed[count:]; err == nil {
+			err = checkListed(all)
+		}
 		if err != nil {
 			return nil, err
 		}
-		all, doomed = append(all, found...), doomed[count:]
 	}
 	return all, nil
 }
 
-// locate has replicas work out the tombstones that remove what a snapshot shows in some windows.
-func (w *Writer) locate(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Deletion) (found []command.SensorTombstones, _ error) {
-	request := command.Deletion{Table: table, Sensors: make([]command.SensorTombstones, len(doomed))}
+// locate has replicas work out the tombstones that remove what a snapshot shows in some windows. Those that are to be applied
+// come with their readings, if the range logs those. The request says so by its Checked.
+func (w *Writer) locate(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Deletion, toApply bool) (found []command.SensorTombstones, _ error) {
+	request, listed := command.Deletion{Table: table, Sensors: make([]command.SensorTombstones, len(doomed))}, 0
+	if toApply {
+		request.Checked = snapshot.Stamp
+	}
 	for i, e := range doomed {
 		request.Sensors[i] = command.SensorTombstones{Device: e.Device, Sensor: e.Sensor}
 		for _, window := range e.Windows {
@@ -138,10 +144,35 @@ func (w *Writer) locate(ctx context.Context, snapshot backend.Snapshot, table ca
 		in := wire.NewReader(served.Result)
 		for in.Len() > 0 {
 			found = append(found, command.ReadSensorTombstones(&in))
+			if listed += listedBytes(&found[len(found)-1]); listed > scan.MaxListedBytes {
+				return scan.ErrTooMuchToList()
+			}
 		}
 		return in.Err()
 	})
-	return found, err
+	return found, cmp.Or(err, checkListed(found))
+}
+
+func listedBytes(s *command.SensorTombstones) (bytes int) {
+	for i := range s.Tombstones {
+		bytes += len(s.Tombstones[i].Readings)
+	}
+	return bytes
+}
+
+// checkListed takes some sensors of which each device's are together.
+func checkListed(sensors []command.SensorTombstones) error {
+	all, ofDevice := 0, 0
+	for i := range sensors {
+		if i > 0 && sensors[i].Device != sensors[i-1].Device {
+			ofDevice = 0
+		}
+		bytes := listedBytes(&sensors[i])
+		if all, ofDevice = all+bytes, ofDevice+bytes; all > scan.MaxListedBytes || ofDevice > scan.MaxDeviceListedBytes {
+			return scan.ErrTooMuchToList()
+		}
+	}
+	return nil
 }
 
 // Locate is a replica's part in DeleteReadings. It appends the tombstones of those sensors of a
@@ -154,6 +185,7 @@ func Locate(args []byte, views []scan.View, out []byte) ([]byte, error) {
 	}
 	request, err := command.DecodeDeletion(encoded)
 	scan.Narrow(views, scan.TableScope{Table: request.Table, Cutoff: cutoff})
+	listed := 0
 	visit := func(batch scan.Batch) (err error) {
 		plant, line := batch.Line()
 		for device, name := range batch.Devices() {
@@ -169,6 +201,14 @@ func Locate(args []byte, views []scan.View, out []byte) ([]byte, error) {
 				}
 				if s.Tombstones, err = batch.Tombstones(request.Table, sensor, int32(device), windows, cutoff); err != nil {
 					return err
+				}
+				if lister, lists := batch.(scan.ListingBatch); lists && request.Checked != 0 {
+					if err := lister.ListReadings(request.Table, sensor, int32(device), s.Tombstones, cutoff); err != nil {
+						return err
+					}
+					if listed += listedBytes(&s); listed > scan.MaxListedBytes {
+						return scan.ErrTooMuchToList()
+					}
 				}
 				out = s.Append(out)
 			}
@@ -264,7 +304,7 @@ func (d *deletions) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int
 			part.Sensors = part.Sensors[:i]
 			break
 		}
-		size += sensorBytes(&part.Sensors[i])
+		size += sensorBytes(&part.Sensors[i]) + listedBytes(&part.Sensors[i])
 	}
 	return part.Encode(dst), tombstoneSpan(part.Sensors), len(part.Sensors)
 }

@@ -29,7 +29,7 @@ func (n *Node) registerFeedJobs(jobs *upkeep.Runner) {
 		for _, r := range ranges {
 			if data, ok := r.Data.(*storage.Range); ok && r.Leader == n.ID() {
 				for _, table := range data.LoggedTables() {
-					logs = append(logs, feed.Log{Table: table, Span: r.Range.Span})
+					logs = append(logs, feed.Log{Table: table, Span: r.Range.Span, Logging: data.IsLogging(table)})
 				}
 			}
 		}

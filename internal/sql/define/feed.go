@@ -17,8 +17,8 @@ const changesOption = "changes"
 func (e *editor) setChanges(table *catalog.Table, option *pg.DefElem, reset bool) (err error) {
 	var period time.Duration
 	if !reset {
-		if e.holdsReadings(table) {
-			return sqlstate.NotSupported("a feed of changes for a table of readings or of rejected readings")
+		if table.Kind != catalog.SeriesTable && e.holdsReadings(table) {
+			return sqlstate.NotSupported("a feed of changes for a table of rejected readings")
 		}
 		if err := e.catalog.CheckV7("a feed of changes"); err != nil {
 			return err

@@ -74,6 +74,11 @@ type virtual struct {
 }
 
 func (v *virtual) run(next sink) error {
+	if streamed := v.x.env.Streamed; streamed != nil {
+		if claimed, err := streamed(v.name, func(rows [][]types.Value) error { return v.pushRows(rows, next) }); claimed {
+			return err
+		}
+	}
 	growing := v.x.env.Growing
 	if growing == nil {
 		return v.rowList.run(next)

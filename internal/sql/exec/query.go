@@ -77,6 +77,8 @@ type Env struct {
 	// Growing, if it is set and claims a plan.Virtual, takes the place of Virtual. It returns the rows so far, which
 	// are more than have unless there are no more. A reader that will want them all says so with whole.
 	Growing func(name string, have int, whole bool) (rows [][]types.Value, claimed bool, err error)
+	// Streamed is the same for one whose rows are too many to hold. It hands on the same ones at each call, in batches that are valid only meanwhile.
+	Streamed func(name string, emit func([][]types.Value) error) (claimed bool, err error)
 	// Changes holds the uncommitted writes of the statement's own transaction.
 	Changes map[catalog.TableID]Changes
 	// MemoryLimit is in bytes. 0 means DefaultMemoryLimit.

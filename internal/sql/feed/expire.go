@@ -37,6 +37,8 @@ type Expirer struct {
 type Log struct {
 	Table catalog.TableID
 	Span  keys.Span
+	// Logging says that their range logs the table's readings.
+	Logging bool
 }
 
 type progress struct {
@@ -70,7 +72,7 @@ func (e *Expirer) Free(ctx context.Context, logs []Log) (err error) {
 			p.since = time.Now()
 		}
 		c := e.Schema.Catalog()
-		if table := c.TableByID(log.Table); table != nil && (c.FeedExpiries[log.Table].Freed > p.through || !table.Feed.IsOn() && !known) {
+		if table := c.TableByID(log.Table); table != nil && (c.FeedExpiries[log.Table].Freed > p.through || !table.Feed.IsOn() && (!known || log.Logging)) {
 			if failure := e.free(ctx, log, &p); failure != nil {
 				err = errors.Join(err, failure)
 				continue
@@ -89,9 +91,13 @@ func (e *Expirer) free(ctx context.Context, log Log, p *progress) error {
 			return err
 		}
 		table, freed := snapshot.Catalog.TableByID(log.Table), snapshot.Catalog.FeedExpiries[log.Table].Freed
-		if table == nil {
+		switch {
+		case table == nil:
 			return nil
-		} else if !table.Feed.IsOn() {
+		case !table.Feed.IsOn() && log.Logging:
+			// The next round finds a log that no longer grows.
+			return e.Writer.SetLogging(ctx, table, snapshot.Catalog.Version, log.Span)
+		case !table.Feed.IsOn():
 			freed = snapshot.Stamp
 		}
 		page, err := readLog(ctx, e.Reader, snapshot, log.Table, []keys.Span{log.Span}, Position{p.through, snapshot.Stamp}, freed, pageBytes)

@@ -35,7 +35,7 @@ type Feed struct {
 // Of returns the feed of a table in a catalog.
 func Of(c *catalog.Catalog, table *catalog.Table, plants catalog.Plants) Feed {
 	identity := wire.AppendInt(wire.AppendInt(wire.AppendUint(nil, table.ID), table.Feed.Since), c.FeedsRestarted)
-	return Feed{table, plants, crc32.ChecksumIEEE(identity)}
+	return Feed{table, plants, max(crc32.ChecksumIEEE(identity), 1)}
 }
 
 // Position says that a reader has all the changes up to Stamp, as a snapshot at ReadAt showed them. The zero Position has none.
@@ -82,11 +82,18 @@ func (f Feed) errEnded() error {
 	return err
 }
 
+// checkOn fails unless a catalog has the feed.
+func (f Feed) checkOn(c *catalog.Catalog) error {
+	if table := c.TableByID(f.Table.ID); table == nil || !table.Feed.IsOn() || Of(c, table, nil).tag != f.tag {
+		return f.errEnded()
+	}
+	return nil
+}
+
 // check fails unless a snapshot's catalog has the feed, and all its changes after a stamp.
 func (f Feed) check(c *catalog.Catalog, after topology.Stamp) error {
-	table := c.TableByID(f.Table.ID)
-	switch {
-	case table == nil || !table.Feed.IsOn() || Of(c, table, nil).tag != f.tag:
+	switch table := c.TableByID(f.Table.ID); {
+	case f.checkOn(c) != nil || !f.IsStarted(c):
 		return f.errEnded()
 	case after < c.FeedExpiries[table.ID].Freed:
 		err := sqlstate.Errorf(sqlstate.SnapshotTooOld, "the position has expired: %q keeps its changes for %s", f.Table.Name, settings.FormatRetention(table.Feed.Period))

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"slices"
 	"sort"
 
 	"github.com/jackc/pgerrcode"
@@ -13,13 +12,12 @@ import (
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/types"
-	"shoal/internal/values/wire"
 )
 
 const (
 	// pageBytes is about how much one call returns, unless a single stamp has more.
-	pageBytes = 4 << 20
+	// Readings are compressed, so theirs have about 250,000.
+	pageBytes, readingsPageBytes = 4 << 20, 1 << 20
 	// Each replica is first asked for one part in firstShare of a page, and each later round for up to mostGrowth times as many stamps as the last.
 	firstShare, mostGrowth = 64, 16
 )
@@ -52,7 +50,11 @@ func (f Feed) read(ctx context.Context, reader backend.Reader, snapshot backend.
 	if after.ReadAt > snapshot.Stamp {
 		return Page{}, sqlstate.Errorf(pgerrcode.InvalidParameterValue, "the position is later than the statement's snapshot")
 	}
-	return readLog(ctx, reader, snapshot, f.Table.ID, f.spans(), after, snapshot.Stamp, pageBytes)
+	room := pageBytes
+	if f.Table.Kind == catalog.SeriesTable {
+		room = readingsPageBytes
+	}
+	return readLog(ctx, reader, snapshot, f.Table.ID, f.spans(), after, snapshot.Stamp, room)
 }
 
 // readLog returns the changes of some spans after a position, up to a stamp or to where they fill about some room.
@@ -94,46 +96,4 @@ func (p Page) countUpTo(stamp topology.Stamp) int {
 func (p Page) after(stamp topology.Stamp) Page {
 	p.Changes, p.End.Stamp = p.Changes[p.countUpTo(stamp):], max(p.End.Stamp, stamp)
 	return p
-}
-
-// The columns of shoal.changes that come before the table's.
-const (
-	PositionColumn = iota
-	DiffColumn
-	OwnColumns
-)
-
-// Rows returns what shoal.changes does for a page, with all the table's columns. Of one stamp, the rows that went come before
-// those that came, so a reader can apply them by key. A page with no changes has one row, for its position.
-func (f Feed) Rows(p Page) ([][]types.Value, error) {
-	width := OwnColumns + len(f.Table.Columns)
-	if len(p.Changes) == 0 {
-		row := make([]types.Value, width)
-		row[PositionColumn], row[DiffColumn] = types.NewText(f.Format(p.End)), types.NewInt(0)
-		return [][]types.Value{row}, nil
-	}
-	rows := make([][]types.Value, 0, len(p.Changes))
-	var stored []types.Value
-	for len(p.Changes) > 0 {
-		stamp := p.Changes[0].Stamp
-		position, count := types.NewText(f.Format(Position{stamp, p.End.ReadAt})), p.countUpTo(stamp)
-		for _, diff := range [...]int64{-1, +1} {
-			for _, c := range p.Changes[:count] {
-				encoded := c.New
-				if diff < 0 {
-					encoded = c.Old
-				}
-				if len(encoded) == 0 {
-					continue
-				}
-				in := wire.NewReader(encoded)
-				if stored = types.ReadRow(&in, stored[:0]); in.Err() != nil {
-					return nil, in.Err()
-				}
-				rows = append(rows, slices.Concat([]types.Value{position, types.NewInt(diff)}, f.Table.Widen(stored))[:width])
-			}
-		}
-		p.Changes = p.Changes[count:]
-	}
-	return rows, nil
 }

@@ -248,6 +248,14 @@ func (c *Cluster) Barrier(context.Context, []*catalog.Table) error {
 	return nil
 }
 
+// SetLogging implements backend.Writer.
+func (c *Cluster) SetLogging(_ context.Context, table *catalog.Table, version uint64, _ keys.Span) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.store.SetLogging(table, version)
+	return nil
+}
+
 // AwaitVisible implements backend.Writer. Every write is visible at once.
 func (*Cluster) AwaitVisible(context.Context, topology.Stamp) error { return nil }
 

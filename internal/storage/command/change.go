@@ -100,7 +100,9 @@ func DecodeChange(command []byte) (*Change, error) {
 
 func (k Kind) forgets() bool { return k == ForgetSensors || k == ForgetRejected }
 
-func (k Kind) hasCatalog() bool { return k == Commit || k == Prepare || k == Barrier }
+func (k Kind) hasCatalog() bool {
+	return k == Commit || k == Prepare || k == Barrier || k.SwitchesLogging()
+}
 
 func (k Kind) hasTrailer() bool { return k == Commit || k == Prepare || k == Decide || k == Resolve }
 

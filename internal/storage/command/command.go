@@ -98,7 +98,7 @@ func KindOf(command []byte) (Kind, error) {
 		return Delete, nil
 	}
 	kind := Kind(command[1])
-	if (kind < Append || kind > Fence) && kind != Barrier && kind != Archive && kind != GiveUp && kind != Adopt && kind != Bar && kind != Withdraw && kind != Redact && kind != Evict && kind != Unreject && (kind < Cut || kind > Flatten) {
+	if (kind < Append || kind > Fence) && kind != Barrier && kind != Archive && kind != GiveUp && kind != Adopt && kind != Bar && kind != Withdraw && kind != Redact && kind != Evict && kind != Unreject && !kind.SwitchesLogging() && (kind < Cut || kind > Flatten) {
 		return 0, fmt.Errorf("storage command of unknown kind %d", kind)
 	}
 	return kind, nil

@@ -56,11 +56,17 @@ func DecodeDeletion(command []byte) (*Deletion, error) {
 // A tombstone's first number has more than its layer, which is all that it had up to release 0.3.0.
 const barredBit, flattenedShift = 1 << 16, 17
 
+// listsReadings comes before a tombstone's Readings, and those before its first number, which is never as high. It needs version.V7.
+const listsReadings = uint64(1) << 63
+
 // Append appends the encoding of s to dst.
 func (s *SensorTombstones) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendBytes(wire.AppendBytes(dst, s.Device), s.Sensor), len(s.Tombstones))
 	var time int64
 	for _, t := range s.Tombstones {
+		if t.Readings != "" {
+			dst = wire.AppendBytes(wire.AppendUint(dst, listsReadings), t.Readings)
+		}
 		if head := uint64(t.Flattened)<<flattenedShift | uint64(t.Layer); t.Barred == 0 {
 			dst = wire.AppendUint(dst, head)
 		} else {
@@ -78,6 +84,9 @@ func ReadSensorTombstones(in *wire.Reader) SensorTombstones {
 	for i := range s.Tombstones {
 		t := &s.Tombstones[i]
 		head := in.Uint()
+		if head == listsReadings {
+			t.Readings, head = in.Text(), in.Uint()
+		}
 		if t.Layer, t.Flattened = int(uint16(head)), topology.Stamp(head>>flattenedShift); head&barredBit != 0 {
 			t.Barred = in.Int()
 		}

@@ -11,7 +11,7 @@ import (
 //	001  a LayerTable          100  a RollupTable
 //	010  a PackMarker          101  the RollupTable of a LayerTable
 //	011  a GuardMarker         110  an IdleTable
-//	                           111  the row tables below
+//	                           111  the row tables below, or a LoggingMarker
 
 // RequestTable is the row table that holds the records of requests.
 const RequestTable catalog.TableID = math.MaxUint32
@@ -94,4 +94,19 @@ func LogOwner(table catalog.TableID) (owner catalog.TableID, isLog bool) {
 func IsLogTable(table catalog.TableID) bool {
 	_, isLog := LogOwner(table)
 	return isLog
+}
+
+const loggingBits = 0b111 * LayerBit
+
+// LoggingMarker returns the number that a range lists among its tables while it logs the readings of one.
+func LoggingMarker(table catalog.TableID, ofTexts bool) catalog.TableID {
+	if ofTexts {
+		table |= logBit
+	}
+	return table | loggingBits
+}
+
+// LoggingOwner undoes LoggingMarker.
+func LoggingOwner(table catalog.TableID) (owner catalog.TableID, isMarker bool) {
+	return table % logBit, table > loggingBits && table < StagedTable
 }

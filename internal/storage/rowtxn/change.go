@@ -166,7 +166,7 @@ func (c *changer) barrier() command.Result {
 	if !c.Range.Span.Covers(c.Change.Span) {
 		return status(command.OutOfSpan)
 	}
-	c.Gate.barrier = max(c.Gate.barrier, c.Catalog)
+	c.Gate.Raise(c.Catalog)
 	if row, found := c.Intents.firstOf(c.Tables); found {
 		return command.Result{Status: command.Blocked, Blocker: c.Get(row).Request}
 	}
@@ -220,7 +220,7 @@ func (c *changer) check() ([]rows.Chain, command.Result) {
 	if !c.inSpan() {
 		return nil, status(command.OutOfSpan)
 	}
-	if c.Catalog < c.Gate.barrier {
+	if !c.Gate.Admits(c.Catalog) {
 		return nil, status(command.Outdated)
 	}
 	var result command.Result

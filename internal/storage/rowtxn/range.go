@@ -53,6 +53,12 @@ type Gate struct {
 	fences  fences
 }
 
+// Raise has the gate admit no catalog below a version.
+func (g *Gate) Raise(catalog uint64) { g.barrier = max(g.barrier, catalog) }
+
+// Admits reports whether a version of the catalog is new enough.
+func (g *Gate) Admits(catalog uint64) bool { return catalog >= g.barrier }
+
 // Merged returns the gate of two ranges that become one.
 func (g Gate) Merged(other Gate) Gate {
 	return Gate{max(g.barrier, other.barrier), g.fences.with(other.fences...)}

@@ -17,6 +17,7 @@ import (
 	"shoal/internal/storage"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/memory"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -90,6 +91,13 @@ func (s *Store) Commit(mutations []backend.Mutation) error {
 		return &backend.ConflictError{Conflicts: result.Conflicts, Stamp: s.stamp}
 	}
 	return nil
+}
+
+// SetLogging is that of backend.Writer.
+func (s *Store) SetLogging(table *catalog.Table, version uint64) {
+	change := command.Logging(table, version)
+	change.Span = keys.Prefix()
+	s.apply(change.Encode(nil))
 }
 
 func (s *Store) apply(encoded []byte) command.Result {

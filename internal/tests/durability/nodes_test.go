@@ -62,7 +62,7 @@ func TestWholeNodesKeepWhatWasAcknowledged(t *testing.T) {
 	run := func(format string, args ...any) string {
 		for deadline := time.Now().Add(2 * time.Minute); !t.Failed(); time.Sleep(20 * time.Millisecond) {
 			answer, ok := try(pick(urls...), fmt.Sprintf(format, args...))
-			if ok {
+			if ok || strings.Contains(answer, inDoubt) {
 				return answer
 			}
 			if time.Now().After(deadline) || strings.Contains(answer, "SQLSTATE 42") || strings.Contains(answer, "SQLSTATE XX") {

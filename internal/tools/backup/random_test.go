@@ -221,7 +221,7 @@ func (m *schemaMaker) changeSetting() {
 }
 
 func (m *schemaMaker) changeFeed() {
-	m.try("ALTER TABLE %s %s", client.Quote(m.table()), pick(m, "SET (changes = '7 days')", "SET (changes = '90 min')", "RESET (changes)"))
+	m.try("ALTER TABLE %s %s", pick(m, client.Quote(m.table()), pick(m, "", "text_")+pick(m, m.series...)), pick(m, "SET (changes = '7 days')", "SET (changes = '90 min')", "RESET (changes)"))
 }
 
 func (m *schemaMaker) createRefreshed() {

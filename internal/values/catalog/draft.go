@@ -72,10 +72,10 @@ const settingsSubject, usersSubject Subject = "the cluster's settings", "the use
 func relationSubject(name string) Subject { return Subject(fmt.Sprintf("relation %q", name)) }
 
 // Removed lists the stored tables that the draft drops, replaces or renames, in whole or in one of their columns, by name.
-// Those are the ones that it must lock, and so are those that it gives a feed or other rules.
+// Those are the ones that it must lock, and so are those that it gives other rules, or a feed of rows.
 func (d Draft) Removed() (tables []*Table) {
 	for _, name := range slices.Sorted(maps.Keys(d.Base.Tables)) {
-		if old, next := d.Base.Tables[name], d.Edited.Tables[name]; old.ID < FirstPrivateID && (next == nil || next.ID != old.ID || !next.KeepsColumnsOf(old) || !next.KeepsRulesOf(old) || next.Feed.IsOn() && next.Feed.Since != old.Feed.Since) {
+		if old, next := d.Base.Tables[name], d.Edited.Tables[name]; old.ID < FirstPrivateID && (next == nil || next.ID != old.ID || !next.KeepsColumnsOf(old) || !next.KeepsRulesOf(old) || old.Kind != SeriesTable && next.Feed.IsOn() && next.Feed.Since != old.Feed.Since) {
 			tables = append(tables, old)
 		}
 	}

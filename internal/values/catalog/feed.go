@@ -32,6 +32,8 @@ func (f Feed) WithPeriod(period time.Duration, now int64) Feed {
 
 // FeedExpiry says which of a feed's changes have expired. Stamps tell nothing of wall time, so it marks that now and then.
 type FeedExpiry struct {
+	// Started is what ends the positions of a feed of readings, once every range logs those.
+	Started uint32 `json:",omitzero"`
 	// Freed is the stamp up to which changes may be gone.
 	Freed topology.Stamp
 	// Marks are above Freed, oldest first.
@@ -60,6 +62,14 @@ func (e FeedExpiry) Advanced(period time.Duration, present Mark, safeNow int64) 
 		e.Marks, differs = append(slices.Clip(e.Marks), present), true
 	}
 	return e, differs
+}
+
+// NoteFeedStarted sets a table's FeedExpiry.Started.
+func (c *Catalog) NoteFeedStarted(table TableID, tag uint32) {
+	e, next := c.FeedExpiries[table], map[TableID]FeedExpiry{}
+	maps.Copy(next, c.FeedExpiries)
+	e.Started = tag
+	next[table], c.FeedExpiries = e, next
 }
 
 // Feeds lists the tables that have one.

@@ -16,8 +16,9 @@ import (
 
 // A replay follows one feed from node to node. Each call also reads the feed's table, which it does at the same snapshot.
 type replay struct {
-	// table has the columns device, id and n. plant is empty unless only one is followed.
+	// table has the columns device, id and n, unless it is of readings. plant is empty unless only one is followed.
 	table, plant string
+	ofReadings   bool
 	// balanced says that each commit leaves the sum of n at 0.
 	balanced bool
 
@@ -40,8 +41,12 @@ func (p *replay) next(ctx context.Context, r *traffic.Run, n *traffic.Node, wait
 	if p.plant != "" {
 		plant, where = ", plant => '"+p.plant+"'", " WHERE plant = '"+p.plant+"'"
 	}
-	res, err := r.SQL(ctx, "changes", n, `SELECT position, diff, concat(device, '/', id), coalesce(n, 0) FROM shoal.changes('%s', after => %s, wait => '%s'%s)
-		UNION ALL SELECT '%s', 1, concat(device, '/', id), n FROM %[1]s%[6]s`, p.table, after, wait, plant, inTable, where)
+	content := "concat(device, '/', id), coalesce(n, 0)"
+	if p.ofReadings {
+		content = "concat(device, '/', sensor, '/', extract(epoch FROM ts)), coalesce(value, 0)"
+	}
+	res, err := r.SQL(ctx, "changes", n, "SELECT position, diff, %s FROM shoal.changes('%s', after => %s, wait => '%s'%s) UNION ALL SELECT '%s', 1, %[1]s FROM %[2]s%[7]s",
+		content, p.table, after, wait, plant, inTable, where)
 	if history.Code(err) == "72000" && strings.Contains(err.Error(), "restarted") {
 		r.Count("changes started again after restarts")
 		p.position, p.rows, p.sum = "", nil, 0
@@ -112,13 +117,27 @@ func awaitViews(ctx context.Context, r *traffic.Run, n *traffic.Node, pause time
 	return nil
 }
 
-// newChanges replays the feeds of a table, of one of its plants, of a small table and of two refreshed views, beside commits of every size.
+// changeReadings adds, overwrites or deletes some readings of the last half minute, and deletes older ones.
+func changeReadings(ctx context.Context, w *traffic.Writer) {
+	const spread, every = 30, 8
+	now, devices := spread+int(w.Now().Seconds()), w.Rand.Perm(fleet.Devices/every)
+	from := now - w.Rand.IntN(1+w.Rand.IntN(spread))
+	statement := fmt.Sprintf(`INSERT INTO @followed_readings SELECT plant, line, device, 's' || t %% 2, to_timestamp(t), %d FROM (VALUES (%s), (%s)) d (plant, line, device), generate_series(%d, %d) t
+		ON CONFLICT (plant, line, device, sensor, ts) DO UPDATE SET value = excluded.value`, w.Rand.IntN(5), w.Fleet.At(every*devices[0]), w.Fleet.At(every*devices[1]), from, min(from+4, now))
+	if w.Rand.IntN(5) == 0 {
+		statement = fmt.Sprintf("DELETE FROM @followed_readings WHERE ts < to_timestamp(%d) OR value = %d AND ts > to_timestamp(%d)", now-spread, w.Rand.IntN(5), from)
+	}
+	_, _ = w.SQL(ctx, "followed readings", w.AnyNode(), "%s", statement) // The feed must have whatever it did.
+}
+
+// newChanges replays the feeds of tables of rows and of readings, of one of their plants, of a small table and of two refreshed views, beside commits of every size.
 func newChanges(r *traffic.Run) *traffic.Work {
 	const ids, viewPause = 12, 500 * time.Millisecond
 	plant, _, _ := r.Fleet.Key(0)
 	replays := []*replay{
 		{table: "@followed", balanced: true}, {table: "@followed", balanced: true}, {table: "@followed", plant: plant}, {table: "@followed_small", balanced: true},
 		{table: "@followed_view", balanced: true}, {table: "@followed_lines", balanced: true},
+		{table: "@followed_readings", ofReadings: true}, {table: "@followed_readings", ofReadings: true, plant: plant},
 	}
 	write := func(ctx context.Context, w *traffic.Writer) {
 		pair, id, amount := w.Rand.Perm(fleet.Devices), w.Rand.IntN(ids), 1+w.Rand.IntN(9)
@@ -141,10 +160,11 @@ func newChanges(r *traffic.Run) *traffic.Work {
 		Schema: []string{
 			"CREATE TABLE IF NOT EXISTS @followed (" + fleet.KeyColumns + ", id bigint, n bigint, PRIMARY KEY (plant, line, device, id)) WITH (changes = '1 hour')",
 			"CREATE TABLE IF NOT EXISTS @followed_small (device text, id bigint, n bigint, PRIMARY KEY (device, id)) WITH (changes = '1 hour')",
+			"CREATE TABLE IF NOT EXISTS @followed_readings (LIKE readings INCLUDING ALL) WITH (late_readings = 'store', changes = '1 hour')",
 			"CREATE MATERIALIZED VIEW IF NOT EXISTS @followed_view WITH (refresh = '250ms') AS SELECT * FROM @followed WHERE n <> 0",
 			"CREATE MATERIALIZED VIEW IF NOT EXISTS @followed_lines WITH (refresh = '100ms') AS SELECT line AS device, id, sum(n) AS n FROM @followed GROUP BY 1, 2"},
 		Prepare: func(ctx context.Context) error { return awaitViews(ctx, r, r.Nodes[0], viewPause) },
-		Clients: []traffic.Client{{Copies: 4, Pause: 60 * time.Millisecond, Step: write}, {Copies: len(replays), Pause: 200 * time.Millisecond, Step: follow}},
+		Clients: []traffic.Client{{Copies: 4, Pause: 60 * time.Millisecond, Step: write}, {Copies: len(replays), Pause: 200 * time.Millisecond, Step: follow}, {Copies: 3, Pause: 100 * time.Millisecond, Step: changeReadings}},
 		Audit: func(ctx context.Context, n *traffic.Node) error {
 			for _, p := range replays {
 				if err := p.next(ctx, r, n, "0"); err != nil {
@@ -153,6 +173,6 @@ func newChanges(r *traffic.Run) *traffic.Work {
 			}
 			return awaitViews(ctx, r, n, viewPause)
 		},
-		Needs: []string{"followed write", "changes replayed"},
+		Needs: []string{"followed write", "followed readings", "changes replayed"},
 	}
 }
