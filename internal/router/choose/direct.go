@@ -69,16 +69,16 @@ func (d *direct) wantsCopy(r *Read, key keys.Key) bool {
 
 // cutLocally comes to what Pick would, in one search for each span and none for each range.
 func (d *direct) cutLocally(r *Read, spans []keys.Span) bool {
-	if r.Query.Heavy || r.readsWideHistory() || d.Backlog() >= leaveAbove || r.Tried.has(d.Node, spans[0].Start) {
+	if r.Query.Heavy || r.readsWideHistory() || r.Tried.has(d.Node, spans[0].Start) {
 		return false
 	}
-	plan, next, ranges := &r.Plan, r.Plan.cutWhole(), 0
+	plan, next, ranges, backlog := &r.Plan, r.Plan.cutWhole(), 0, d.Backlog()
 	var previous *replica.Local
 	for _, span := range spans {
 		whole, reached := protocol.Piece{Span: span}, span.Start
 		plan.locals = d.Copies.Overlapping(span, plan.locals[:0])
 		for _, local := range plan.locals {
-			if local.Range.Span.Start > reached || !r.isClosedAt(local) {
+			if local.Range.Span.Start > reached || !r.isClosedAt(local) || backlog >= leaveAbove && d.mayLeave(r, local, backlog) {
 				break
 			}
 			if local != previous {
@@ -93,6 +93,18 @@ func (d *direct) cutLocally(r *Read, spans []keys.Span) bool {
 	}
 	plan.Ranges = ranges
 	return true
+}
+
+// mayLeave reports whether nearest could prefer some replica to the copy of a busy node. When all are busy, none is.
+func (d *direct) mayLeave(r *Read, local *replica.Local, backlog time.Duration) bool {
+	limit := backlog / sharingDiscount
+	if d.Range(local.Range).onDemand.Load() {
+		limit *= leaderDiscount
+	}
+	return !d.staysOn(r, local) && slices.ContainsFunc(local.Range.Replicas, func(member topology.Replica) bool {
+		seen := d.Peers.Of(member.Node)
+		return member.Node != d.Node && seen.Cost(r.Now, 0) < limit
+	})
 }
 
 func (r *Read) isClosedAt(local *replica.Local) bool {
