@@ -86,6 +86,8 @@ Writing takes 64 to 73 ns a reading, where the [segments' entry](segments.md) ha
 
 ## What is left
 
+[Reading history a run at a time](sheets.md) took up this list.
+
 1. **The targets of 10 and 20 ms are missed,** by about half. The edge reads a whole hour of the line, and the day's whole table of chunks. The tables should be stored and cached by the hour, which also ends their reloading (a quarter of the CPU with 48 lines). Then lay each hour's batches out by time, or read a line's runs side by side. Format 2 is free to change until 0.6.0 is released.
 2. **A day's mix on 48 lines at 3,000 a second still fails for some seconds.** Joins by model visit each device through `segment.Reader`, and cold lines build index pages at their third miss (a seventh of the CPU). A reader of a run's cells by columns would cut the first, and the chart by model with it. Reads of the local disk also keep their core.
 3. One device's week is 168 reads, one for each hour's cells.
