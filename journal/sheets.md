@@ -53,7 +53,21 @@ The mix is `device=60,cell=19.5,model=18,chart=2,plant=0.5`, with 80% on one lin
 
 Summing a cut chunk without its times did not show in a first read, which took 10 to 12 ms both times.
 
-BENCH
+On eight cores of a quiet machine, 24 lines of 1,500 devices had 8 days: 8.4 GB on each node, for 2.5 GiB of memory. `23ab5073` and the new program ran in turn, three times.
+Each run was cut off after 130 s, before the mix of a week, and the last pair earlier still. Segments became 1% smaller.
+
+| 6,000 a second, just after a restart | Failed before | Failed now | p99 now: first second; second; the next four, ms |
+| --- | --- | --- | --- |
+| 8 hours | 409, 594 | 0, 0, 0 | 374 to 507; 23 to 40; 10 to 19 |
+| A day | 5,468, 3,894 | 0, 0 | 413, 438; 40, 81; 11 to 37 |
+
+| A first read there, ms | Before | Now | The second read before; now |
+| --- | --- | --- | --- |
+| A line's day by 5 minutes | 23 to 41 | 21 to 30 | 10 to 39; 7 to 23 |
+| Its week by 30 | 27 to 45 | 26 to 30 | 9 to 20; 8 to 10 |
+| Its day by model | 32 to 47 | 22 to 29 | 16 to 24; 3 |
+| The same by 5 minutes | 129 to 166 | 61 to 76 | 72 to 113; 14 to 19 |
+| One device's week by 30 | 22 to 37 | 4 to 7 | 30 to 35; 2 to 3 |
 
 A query of a line of 100,000 devices took 1.7 ms of CPU in the profile. With line fronts for half a second each it took 0.73, and for a second each 0.43, at 1,000 and at 5,000 queries a second.
 About half of that is left in the series, and a quarter is the check of the rows' versions. `veltra` at a tenth took 0.70 and 0.71 cores without them, and 0.67 and 0.69 with them.
@@ -68,8 +82,10 @@ About half of that is left in the series, and a quarter is the check of the rows
 
 ## What is left
 
-1. Windows that start anywhere share nothing. 8 hours anywhere in 140 fails at 3,000 a second on four cores, and needs about 4 µs a device for each edge. Laying batches out by time would cut the bytes, and not the decoding.
-2. `shift-review` at a quarter, with no warm-up, is behind for about 8 s on four shared cores, as before. Filling the index for its random windows takes about 8 s of CPU, on top of the reads meanwhile.
-3. First and last values in buckets of under an hour, conditions on values, a device's buckets of 1 or 2 minutes, and buckets off the grid still decode the readings.
-4. A chart by model over three days or more is cut among spare cores, and then takes no totals by class.
-5. No cache went. The cache of blocks still serves raw readings and random windows, and the index is five to ten times as quick as sheets for a hot line.
+1. **A cold line's chart still misses 10 and 20 ms.** It is nearly all CPU, and a second read is a third of it, though that decodes no edge. I have not profiled it on a quiet machine. It enlists every device,
+   and reads each one's memory by itself. These lines were also just restored, so each device's last sealed reading came from memory, which has the last minutes read device by device.
+2. Windows that start anywhere share nothing. 8 hours anywhere in 140 fails at 3,000 a second on four cores, and needs about 4 µs a device for each edge. Laying batches out by time would cut the bytes, and not the decoding.
+3. `shift-review` at a quarter, with no warm-up, is behind for about 8 s on four shared cores, as before. Filling the index for its random windows takes about 8 s of CPU, on top of the reads meanwhile.
+4. First and last values in buckets of under an hour, conditions on values, a device's buckets of 1 or 2 minutes, and buckets off the grid still decode the readings.
+5. A chart by model over three days or more is cut among spare cores, and then takes no totals by class.
+6. No cache went. The cache of blocks still serves raw readings and random windows, and the index is five to ten times as quick as sheets for a hot line.
