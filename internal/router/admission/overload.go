@@ -11,8 +11,8 @@ import (
 // queue counts as overloaded only once it has stood for a while, on a node that is not catching up.
 
 const (
-	// patience is how long a queue must have stood without shrinking by a quarter. After mostPatience nothing excuses it.
-	patience, mostPatience = time.Second, 5 * time.Second
+	// Patience is how long a queue must have stood without shrinking by a quarter. After mostPatience nothing excuses it.
+	Patience, mostPatience = time.Second, 5 * time.Second
 	// A queue that has not been seen for lapse has not stood meanwhile.
 	lapse = 250 * time.Millisecond
 	// The arrears are reckoned every reckonInterval, against a rate that looks back about usualWindow. They fade
@@ -48,7 +48,7 @@ func (o *overload) lasts(now, backlog, limit time.Duration, length int, behindAt
 	if o.seenAt = now; backlog < limit {
 		return false
 	}
-	return o.refusedWithin(now, patience) || now-o.since >= mostPatience || now-o.shrankAt >= patience && now-behindAt >= patience/2
+	return o.refusedWithin(now, Patience) || now-o.since >= mostPatience || now-o.shrankAt >= Patience && now-behindAt >= Patience/2
 }
 
 func (o *overload) refusedWithin(now, span time.Duration) bool {

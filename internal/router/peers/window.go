@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// lateDelay is a delay that no read queue allows. It shows a queue in front of the read queue.
+	// lateDelay is a delay that no read queue allows for long. It shows a queue in front of the read queue.
 	lateDelay = admission.MaxBacklog + 150*time.Millisecond
 	// windowCut is what is left of a window after each round trip that finds congestion.
 	windowCut = 0.7
@@ -52,8 +52,8 @@ func (w *window) adjust(read Outcome, inFlight int) {
 	// What the node waited for others says nothing of its own queue.
 	queued := read.Delay - read.Waited
 	late := queued >= lateDelay
-	// A stall of either node makes one round trip late, but not two.
-	congested := read.Refused || (late && w.lateSince != 0 && read.Sent >= w.lateSince)
+	// A stall of either node makes one round trip late, and catching up may make a few more.
+	congested := read.Refused || (late && w.lateSince != 0 && read.Sent >= w.lateSince && read.Ended-w.lateSince >= admission.Patience)
 	if !late {
 		w.lateSince = 0
 	} else if w.lateSince == 0 {
