@@ -54,7 +54,7 @@ type Work struct {
 	Cost time.Duration
 	// Age is how long ago its request arrived, and Worked what that had cost before.
 	Age, Worked time.Duration
-	// Begun marks a read for a write, or for a transaction that a refusal would undo. It is never refused.
+	// Begun marks a read for a write, or for a transaction that a refusal would undo. It is refused only among a crowd of its like.
 	Begun bool
 }
 
@@ -65,6 +65,8 @@ type Ticket struct {
 	user       string
 	// inside is the queue of a scan, unless that is costly.
 	inside *readQueue
+	// favoured says that it counts in Controller.favoured.
+	favoured bool
 }
 
 // Controller decides which work a node takes on.
@@ -85,6 +87,8 @@ type Controller struct {
 	arrears                                arrears
 	// crowds judges the tasks that wait in the moderate tier, and in the costlier ones.
 	crowds [2]crowdGate
+	// favoured counts the scans for begun work that are under way.
+	favoured atomic.Int64
 	// refusedAt is when a statement or a scan that is not costly was last refused.
 	refusedAt atomic.Int64
 	// refusals has the times at which this node's clients are told of theirs.
@@ -107,7 +111,7 @@ func (c *Controller) now() time.Duration { return c.scheduler.Now() }
 
 // Admit gives work a place, which it must leave, or else returns code 53000 and leaves the ticket as it was.
 func (c *Controller) Admit(t *Ticket, w Work) error {
-	inside := t.inside
+	inside, favoured := t.inside, t.favoured || w.Kind == Scan && w.Begun
 	switch {
 	case w.Kind == LateStatement:
 		if now := c.now(); c.line.refuses(now, w.Age, c.lineState(), c.behindAt(now)) {
@@ -145,7 +149,10 @@ func (c *Controller) Admit(t *Ticket, w Work) error {
 			return err
 		}
 	}
-	*t = Ticket{c, w.Kind, w.User, inside}
+	if favoured && !t.favoured {
+		c.favoured.Add(1)
+	}
+	*t = Ticket{c, w.Kind, w.User, inside, favoured}
 	return nil
 }
 
@@ -157,6 +164,9 @@ func (c *Controller) enter(queue *readQueue, w Work) error {
 			return c.shedCostly()
 		}
 	case w.Begun:
+		if queue == &c.moderate && !c.hasRoomForCostly(w) {
+			return c.shedCostly()
+		}
 		queue.join(w.User)
 	case !queue.enter(now, w.User, c.behindAt(now)):
 		if c.refusedAt.Store(int64(now)); queue == &c.cheap {
@@ -199,18 +209,22 @@ type crowdGate struct {
 // hasRoomForCostly is for work that is not cheap. Like a read queue, it refuses only a user who has more than a
 // modest share of an overload. A node that refuses cheaper reads takes no costly ones.
 func (c *Controller) hasRoomForCostly(w Work) bool {
+	// Large writes hold memory while they take turns, so a flood of them would end none. It gets no patience.
+	limit := hopeless
 	if w.Begun {
-		return true
+		if limit = MaxBacklog; c.favoured.Load() < maxCostlyOfUser {
+			return true
+		}
 	}
 	now, crowd, gate := c.now(), c.cpu.CrowdFor(w.User, w.Cost), &c.crowds[0]
 	backlog := time.Duration(float64(w.Cost) * float64(crowd.All) / crowd.Cores)
 	full := float64(crowd.All) >= maxServing*crowd.Cores
 	if w.Cost >= cpu.CostlyWork {
-		gate, full = &c.crowds[1], crowd.All >= maxCostly || crowd.Own >= maxCostlyOfUser && backlog >= hopeless || c.RefusedAfter(now-lapse)
+		gate, full = &c.crowds[1], crowd.All >= maxCostly || crowd.Own >= maxCostlyOfUser && backlog >= limit || c.RefusedAfter(now-lapse)
 	}
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()
-	overloaded := gate.lasts(now, backlog, MaxBacklog, crowd.All, c.behindAt(now)) || backlog >= hopeless
+	overloaded := gate.lasts(now, backlog, MaxBacklog, crowd.All, c.behindAt(now)) || backlog >= limit
 	if overloaded && crowd.Own >= modestShare && w.Age < refuseWithin && w.Worked < cpu.CostlyWork {
 		gate.refusedAt = now
 		return false
@@ -230,6 +244,13 @@ func (t *Ticket) Leave(worked time.Duration) {
 	if t.kind != Scan {
 		t.Pause()
 	}
+	t.clear()
+}
+
+func (t *Ticket) clear() {
+	if t.favoured {
+		t.controller.favoured.Add(-1)
+	}
 	*t = Ticket{}
 }
 
@@ -238,7 +259,7 @@ func (t *Ticket) StepAside() {
 	if t.inside != nil {
 		t.inside.stepAside(t.user)
 	}
-	*t = Ticket{}
+	t.clear()
 }
 
 // Pause lets others have the place of a read that only waits for its client.

@@ -90,6 +90,26 @@ func TestAFloodOfModerateReadsShowsAsABacklogAndKeepsNoCheapOneOut(t *testing.T)
 	}
 }
 
+func TestLargeWritesAreRefusedOnlyInAFloodOfThem(t *testing.T) {
+	c := New(1, 1, sched.New(), nil)
+	for c.cheap.work = time.Millisecond; c.Admit(new(Ticket), Work{Kind: Scan, User: "grafana"}) == nil; {
+	}
+	lookUp, tickets := Work{Kind: Scan, User: "grafana", Cost: cpu.CostlyWork, Begun: true}, make([]Ticket, maxCostlyOfUser)
+	for i := range tickets {
+		if err := c.Admit(&tickets[i], lookUp); err != nil {
+			t.Fatalf("beside a flood of queries, look-up %d got %v", i, err)
+		}
+	}
+	var small Ticket
+	if err := c.Admit(&small, Work{Kind: Scan, User: "grafana", Begun: true}); err != nil || !IsTooCostly(c.Admit(new(Ticket), lookUp)) {
+		t.Errorf("a further large one was admitted, or a small one got %v", err)
+	}
+	small.StepAside()
+	if tickets[0].Leave(0); c.Admit(new(Ticket), lookUp) != nil {
+		t.Error("those that left kept their places")
+	}
+}
+
 func TestEachCountedKindHasItsOwnLimitAndGetsItsPlacesBack(t *testing.T) {
 	c := New(1, 1, sched.New(), nil)
 	for kind := range Scan {
