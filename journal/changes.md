@@ -54,10 +54,18 @@ Replicas cannot know where a page ends. If each sends a whole one, a backlog ove
 
 A node reads once for all who wait for one feed, every 10 ms, and a reader that comes back to the end makes no read of its own. A push from the appliers would save about 5 ms, and need subscriptions that follow splits and moves.
 
+With 1,000 readers of one feed, a change arrived in 18 ms at the median and 56 ms at p99, where the aim was 50. The main job's p99 went from 6.7 to 27 ms, and the nodes from 0.62 to 0.97 cores.
+That is one run of `BenchmarkWaitingReaders`, on three nodes that shared three cores of a busy machine, at a twentieth of Veltra's size.
+
 ## Refreshed views
 
 A lease would not stop a paused node's late commit, so the commit itself replaces a row of state, and fails if that is newer than its snapshot. With that, the node that refreshes needs no memory and no lease, and the meta range's leader will do.
 It reads the stored keys again each time. A key is a digest of the row, so a view needs no primary key and may have equal rows.
+
+`BenchmarkAlarms` has 5,000 rules, on the same three nodes. An alarm took about 155 ms at the median, and 279, 328 and 820 ms at p99 in three runs, the last with the machine at its busiest. Through a kill of the node that refreshes, the longest was 695 ms.
+The main job's p99 was 138 ms or more in those three runs, in which its generator stalled too, and 9 and 13 ms in two others. That is not explained, and needs a quiet machine.
+
+One run with a kill saw an alarm twice. Its view then also gave a count of open orders, and a row whose count changes is a new row, which is the likely cause. The benchmark's view no longer gives the count. The cause was not proven.
 
 ## What undo would build on
 

@@ -147,9 +147,10 @@ func BenchmarkAlarms(b *testing.B) {
 	sensor := fmt.Sprint("probe", time.Now().Unix())
 	c.run(writer, `INSERT INTO rules SELECT plant, line, device, $1, 1e6 FROM rules ORDER BY random() LIMIT 20`, sensor)
 	c.run(writer, `CREATE MATERIALIZED VIEW alarms WITH (refresh = '250ms') AS
-		SELECT plant, line, device, sensor, model, max(value) - most - 1 AS n, (SELECT count(*) FROM work_orders w WHERE (w.plant, w.line, w.device) = (r.plant, r.line, r.device) AND status = 'open') AS orders
+		SELECT plant, line, device, sensor, model, max(value) - most - 1 AS n
 		FROM rules r JOIN equipment USING (plant, line, device) JOIN readings USING (plant, line, device, sensor)
-		WHERE ts > now() - interval '5 minutes' GROUP BY plant, line, device, sensor, model, most HAVING max(value) > most`)
+		WHERE ts > now() - interval '5 minutes' AND NOT EXISTS (SELECT FROM work_orders w WHERE (w.plant, w.line, w.device) = (r.plant, r.line, r.device) AND status = 'shelved')
+		GROUP BY plant, line, device, sensor, model, most HAVING max(value) > most`)
 	defer c.follow("alarms", a.note)()
 	for n := 0; b.Loop(); n++ {
 		time.Sleep(200*time.Millisecond + rand.N(100*time.Millisecond))
