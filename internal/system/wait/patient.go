@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// A client that sends its next request as soon as it has an answer pauses for under promptPause.
-	// So does a pool's connection now and then, so it takes maxPauses of those in a row.
-	promptPause = 2 * time.Millisecond
-	maxPauses   = 3
+	// A client that makes its next request as soon as it has an answer pauses for under promptPause.
+	// So do a pool's connections much of the time, so it takes maxPauses of those in a row.
+	promptPause = 8 * time.Millisecond
+	maxPauses   = 8
 )
 
 // Rhythm tells a client that waits for each answer in order to send its next request from a patient one, whose requests

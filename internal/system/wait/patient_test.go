@@ -13,10 +13,16 @@ func TestOnlyAClientThatKeepsSendingAtOnceIsImpatient(t *testing.T) {
 	}
 	for i, step := range []struct {
 		pause   time.Duration
+		times   int
 		patient bool
-	}{{0, false}, {time.Second, true}, {0, true}, {0, true}, {5 * time.Millisecond, true}, {0, true}, {0, true}, {0, false}, {0, false}} {
-		if rhythm.Note(step.pause); IsPatient(ctx) != step.patient {
-			t.Fatalf("after pause %d, patient should be %v", i, step.patient)
+	}{
+		{3 * time.Millisecond, 100, false}, {time.Second, 1, true}, {0, maxPauses - 1, true},
+		{10 * time.Millisecond, 1, true}, {0, maxPauses - 1, true}, {0, 100, false},
+	} {
+		for range step.times {
+			if rhythm.Note(step.pause); IsPatient(ctx) != step.patient {
+				t.Fatalf("in step %d, patient should be %v", i, step.patient)
+			}
 		}
 	}
 }

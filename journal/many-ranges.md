@@ -1,0 +1,27 @@
+# Thousands of ranges
+
+## The problem
+
+1,834 ranges took nearly three times the CPU of 23, and 50 splits a second got posts refused. It was put down to Raft's loop and to posts that span many ranges.
+A profile of 2,595 ranges, on six nodes and four cores at 0.15 of `veltra`, showed that posts were 2%, and that most of the rest was work done for every range at each event.
+
+| Part | Cores, of 3.3 | Change | After |
+| --- | --- | --- | --- |
+| Every replica takes every tick of 16 ms | 0.32 | One with nothing to time takes every seventh, until Raft has work for it or a reader waits | 0.07 at 1,836 ranges |
+| Each checkpoint listed the files of all ranges twice, and copied the table of them | 0.23 | Files count their users | Gone from the profile |
+| Each range asked again every second for a move that had been declined, in gob | 0.3, and 5,300 messages a second | The more ranges wait, the longer each does. So do their looks at merges | 220 messages |
+| Marks, sent and taken | 0.27 | A frame's messages are pooled, and a sent one is no longer allocated. Followers and peers are found with no map or function | 0.10 at 1,836, where fewer closed ahead |
+| Each change of a range sorted all of a node's replicas, and copied its directory | 0.06 and a quarter of the garbage, during moves | The old order is kept, and the directory holds pointers | Not measured by itself |
+| Each sync looked at every replica for a commit to log | 0.015 | They are listed as they apply | Gone |
+
+A split costs about 25 ms of CPU over its three nodes, in no one place: checkpoints, an election, the meta range and its news. So splits by hand and for size are paced while clients need the cores. Those that spread a hot spot are not.
+
+@FIGURES@
+
+## Not built
+
+| Idea | Why |
+| --- | --- |
+| One mark for all of a leader's unwritten ranges | It is the only way to make marks independent of the ranges, and would let beats stay short. But voters, openings and read replicas all keep marks by range, so it needs its own proof |
+| Fewer checkpoints of small ranges | Each takes about 1 ms and three syncs, every 50 s. The log's files, and so deleted readings, would stay longer |
+| The balancer measures only ranges that have changed | 0.14 cores at 2,300 ranges, with the status that it asks for |

@@ -1,0 +1,53 @@
+# Tempo: rounds and beats that follow the load
+
+## The problem
+
+Waking, packets and syncs took 3.1 of `veltra`'s 8.5 cores, and 2.1 of 3.5 at a fifth of it. A node made a round of the clock every 2 ms and a beat every 8, whatever they carried.
+The aims were 5.5 cores at a query p99 of 10 ms, 1.8 cores at a fifth, and a write p99 of 13 ms. **The last conflicts with the first two**, and the CPU was put first.
+
+## What each change gains
+
+Variants took turns within one run of six nodes, behind switches. A is 0.4 of `veltra` on four cores of a busy host, in nine turns of 2 s. B is a fifth on the same cores of a quieter host, in five turns of 4 s.
+C is a fifth on 32 cores, and D all of it there, while the host withheld so much CPU that its times mean nothing. Equal turns differ by about 5% in cores.
+
+| Variant | Cores: A | B | C | D | B: query p50, p99; write p99 | Thousand packets in A, clients' 18 included |
+| --- | --- | --- | --- | --- | --- | --- |
+| Rounds of 2 ms, beats of 8, as before | 1.95 | 1.18 | 3.39 | 10.5 | 1.6, 4.7; 18.0 | 46.4 |
+| Rounds of 2, beats of 4 (**Idle**) | | 1.27 | 3.08 | 11.0 | 1.6, 5.1; 13.9 | |
+| Rounds of 4; changes to rows and replies as before | | | | 10.0 | | 39.1 |
+| Also, patient commits go at the beat | 1.80 | 1.09 | | | 3.2, 6.5; 20.5 | 36.4 |
+| Also, patient writes' replies ride on other packets | 1.76 | | 2.83 | 9.7 | | 36.2 |
+| Also, the beat comes 2 ms after a round (**Busy**) | | 1.01 | 2.71 | 9.2 | 3.2, 6.7; 20.0 | |
+| That, with beats of 4 | | 1.08 | 3.05 | 9.3 | 3.2, 6.5; 16.9 | |
+| Rounds of 4, beats of 16 | 1.70 | | 2.45 | 9.0 | | 34.7 |
+| Rounds of 8, beats of 16 | 1.60 | | | | | 30.7 |
+| Rounds of 8, beats of 32 (**Full**) | 1.44 | | 2.71 | 8.8 | In A: 6.5, 12.1; 58 | 30.4 |
+
+So Busy saves 12 to 20%, and Full 16 to 26%. The 34% of the first prototypes included a patched scheduler.
+Commits at the beat cut Raft's frames from 8,300 a second to 6,400 in A. At a fifth, a node now syncs its log and its marker once each in a beat.
+
+## Who may be kept waiting
+
+A longer pause costs a dashboard a millisecond, and halves the speed of a client that sends one request after another. So only *patient* clients are kept.
+
+| Rule | Result |
+| --- | --- |
+| Commits go at the beat once several clients write | Reasoned: sixteen clients in closed loops would get a third as many through, and the CPU that this freed would hold the node at its threshold |
+| A connection that paused for 20 ms before this request, as in large clusters | A pool takes the connection that was freed last, so many posts looked impatient. CPU fell 14%, but packets only from 30,400 to 26,300 at a fifth |
+| A pause of 2 ms among its last three | The table above. But a loader that takes 3 ms to make each post would count as patient |
+| **A pause of 8 ms among its last eight** | Chosen |
+| A lone reader beside dashboards has the node's pace | 249 queries a second, where it had 497. With the next quicker tempo while it is in every batch, 431 |
+
+## What did not pay, or was not built
+
+| Idea | Verdict |
+| --- | --- |
+| Writes ride on other packets too | 3% fewer packets, no CPU, and the write p99 rose from 26 to 32 in A: those that ride miss their beat |
+| A beat's appends ride on the round's packets | About 6% fewer packets between nodes in C. It needs the beat at the round, and so excludes the row that was chosen |
+| Beats of 4 ms on any idle machine | It takes back half of Busy's gain for 3 ms. `shoal.lead` still offers it |
+| The leader reads the clock once for its gathered writes | Not built. A post waits for a round and then for the beat, and those waits overlap: only the time from the last round to the beat is lost. That is now 2 ms at any tempo, and the leader's own read would take 0.5 to 1 of them. For that, a post would be authorised, parsed and given its stamp against deletions before its clock was read |
+| The sync marker is not synced, since a reboot makes a node suspect anyway | 0.9 ms and 4% in the prototypes. It would weaken what a power cut can be shown to have lost |
+| Each message answers one round and asks the next | Reasoned: the messages of 4 ms rounds, with about 0.4 ms less in the mean |
+
+What is left at a fifth is 21,000 switches a second: half are waits for the network, a fifth syncs, and a sixth the runtime's monitor, which each sync wakes.
+Clusters with servers keep the usual tempo. No other was tried there.
