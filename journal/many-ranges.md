@@ -16,7 +16,20 @@ A profile of 2,595 ranges, on six nodes and four cores at 0.15 of `veltra`, show
 
 A split costs about 25 ms of CPU over its three nodes, in no one place: checkpoints, an election, the meta range and its news. So splits by hand and for size are paced while clients need the cores. Those that spread a hot spot are not.
 
-@FIGURES@
+## Where it stands
+
+These are single runs on a shared host, at 0.15 of `veltra` on four cores, where about 23 ranges take 1.1 to 1.2.
+
+| Run | Cores | Query p99, ms |
+| --- | --- | --- |
+| Before: 2,595 ranges, just after the splits | 3.2 to 3.3 | 28 to 31 |
+| With the first four changes: 1,616 ranges, just after the splits | 2.0 to 2.4 | 12 to 19 |
+| With the same: 1,836 ranges, while 30 a second were moved | 1.9 to 2.8 | 14 to 67 |
+| Four clients split without pause: 43 a second, unpaced | 3.3 to 3.8 | Worst second 1,335, and 12 posts were refused |
+| Paced, at 14 a second, on a far busier host | 2.5 to 3.3 | Worst second 975, and none was refused |
+
+**Thousands of ranges still fall hard when the cores run out.** On a host so overloaded that nodes stood still for over a second, the run with 1,836 ranges answered nothing for a minute.
+Each false alarm is hundreds of elections, 51,000 in all, and each node asked the meta range about every span in trouble. It now asks about many as one. The elections are not limited.
 
 ## Not built
 

@@ -19,6 +19,8 @@ const (
 	// Once it knows any range, a node also pauses for so long for each node of the cluster.
 	// Trouble at a hot range reaches them all, and the meta range would be buried.
 	refreshPausePerNode = 2 * time.Millisecond
+	// Each span is a request, and one request brings hundreds of ranges. So more spans than this are asked about as one.
+	maxRefreshedSpans = 32
 	// refreshTimeout lets a request find out whether the meta range has its majority.
 	refreshTimeout = clock.MissingAfter + deadline.Grace
 )
@@ -53,6 +55,9 @@ func (g *Gatherer) refresh(span keys.Span) {
 func (g *Gatherer) runRefresher() {
 	pause := minRefreshPause
 	for wanted := g.takeWanted(); len(wanted) > 0; wanted = g.takeWanted() {
+		if len(wanted) > maxRefreshedSpans {
+			wanted = tiling.SpanSet{{Start: wanted[0].Start, End: wanted[len(wanted)-1].End}}
+		}
 		ctx, cancel := g.config.Scheduler.WithTimeout(g.background, refreshTimeout)
 		for _, span := range wanted {
 			// A fetch that still needs the answer will ask again.
