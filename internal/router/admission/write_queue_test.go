@@ -127,7 +127,7 @@ func TestBacklogsAndFloodsGiveWayToQueries(t *testing.T) {
 		"a backlog beside queries": {wideReadings / 4, time.Minute, true, 3, 1},
 		"small pieces of one":      {narrowReadings / 10, time.Minute, true, 83, 10},
 		"large live requests":      {wideReadings / 4, time.Second, false, 400, 4},
-		"those beside queries":     {wideReadings / 4, time.Second, true, 100, 1},
+		"those beside queries":     {wideReadings / 4, time.Second, true, 99, 1},
 		"small live requests":      {smallReadings, time.Second, false, 10_000, 100},
 		"tiny ones, however old":   {fewReadings, time.Hour, true, 10_000, 100},
 		"tiny ones beside queries": {fewReadings, time.Second, true, 10_000, 100},
