@@ -24,6 +24,12 @@ func newClock() clock {
 
 func (c clock) now() fleet.Time { return c.atBase + fleet.Length(time.Since(c.base)) }
 
+// stepped returns how far the machine's wall clock has been set since the clock's creation.
+func (c clock) stepped() time.Duration {
+	now := time.Now()
+	return (now.Round(0).Sub(c.base.Round(0)) - now.Sub(c.base)).Round(time.Millisecond)
+}
+
 // deadline converts t for use with timers.
 func (c clock) deadline(t fleet.Time) time.Time { return c.base.Add((t - c.atBase).Duration()) }
 

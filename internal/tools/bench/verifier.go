@@ -109,7 +109,7 @@ func (v *verifier) verify(a *answer) {
 	if err != nil && !undecided {
 		text := a.query.appendPasted(nil, v.fleet)
 		if a.prepared && k.usesNow {
-			text = append(text, "\nIt was sent with a window that ends at now(), so check that this machine's clock keeps to the store's."...)
+			text = fmt.Appendf(text, "\nIt was sent with a window that ends at now(), so check that this machine's clock keeps to the store's. It has stepped by %v during the run.", v.clock.stepped())
 		}
 		v.recorder.wrong(fmt.Sprintf("%s query: %v\nnode %d, prepared %t, sent %s, answered %v later\n%s\n%s", k.Name, err,
 			a.node+1, a.prepared, a.question.Sent.UTC().Format(time.RFC3339Nano), (a.question.Replied - a.question.Sent).Duration(),
