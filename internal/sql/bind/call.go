@@ -124,6 +124,7 @@ func (b *binder) intern(f *builtin.Function) *builtin.Function {
 		return interned
 	}
 	b.functions[f.ID] = f
+	b.checkStorableNow(nowhere, f.Result)
 	if f.NeedsSession {
 		b.require(catalog.AnyRole, NeedsCatalog)
 	}

@@ -34,6 +34,7 @@ func (b *binder) typeName(node *pg.TypeName) (named types.Type, modifiers []int6
 	case !ok || len(names) > 1 && names[len(names)-2] != pgcatalog.SystemSchema:
 		b.fail(node.Location, pgerrcode.UndefinedObject, "type %q does not exist", name)
 	}
+	b.checkStorableNow(node.Location, named)
 	if len(node.ArrayBounds) > 0 {
 		named = named.Array()
 		if named == 0 {
@@ -50,10 +51,17 @@ func (b *binder) typeName(node *pg.TypeName) (named types.Type, modifiers []int6
 	return named, modifiers
 }
 
+// checkStorableNow refuses a type that some node may not know.
+func (b *binder) checkStorableNow(at int32, t types.Type) {
+	if t == types.JSONB && b.catalog != nil {
+		b.check(at, b.catalog.CheckV7("the type jsonb"))
+	}
+}
+
 // isMissingType reports whether PostgreSQL has a type that Shoal lacks.
 func isMissingType(name string) bool {
 	return slices.Contains([]string{
-		"jsonb", "jsonpath", "xml", "money", "inet", "cidr", "macaddr", "macaddr8", "bit", "varbit", "timetz",
+		"jsonpath", "xml", "money", "inet", "cidr", "macaddr", "macaddr8", "bit", "varbit", "timetz",
 		"serial", "serial2", "serial4", "serial8", "smallserial", "bigserial", "tsvector", "tsquery", "record",
 		"point", "line", "lseg", "box", "path", "polygon", "circle", "pg_lsn",
 		"int4range", "int8range", "numrange", "tsrange", "tstzrange", "daterange",

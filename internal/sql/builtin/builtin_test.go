@@ -246,7 +246,7 @@ func BenchmarkApply(b *testing.B) {
 }
 
 func TestMissingFeaturesAreRefusedByName(t *testing.T) {
-	for _, name := range []string{"to_jsonb", "create_hypertable", "regexp_instr"} {
+	for _, name := range []string{"jsonb_path_query", "create_hypertable", "regexp_instr"} {
 		if _, err := Resolve(name, nil); !sqlstate.Is(err, sqlstate.Unsupported) || !strings.Contains(err.Error(), name) {
 			t.Errorf("%s: %v", name, err)
 		}

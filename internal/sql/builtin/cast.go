@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // Context is where a cast is wanted. Each allows the casts of those before it.
@@ -41,6 +42,7 @@ var specialCasts = map[typePair]Context{
 	{types.Timestamp, types.Date}: Assignment, {types.Timestamptz, types.Date}: Assignment, {types.Timestamptz, types.Timestamp}: Assignment,
 	{types.Timestamp, types.Time}: Assignment, {types.Timestamptz, types.Time}: Assignment,
 	{types.Time, types.Interval}: Implicit, {types.Interval, types.Time}: Assignment,
+	{types.JSON, types.JSONB}: Assignment, {types.JSONB, types.JSON}: Assignment, {types.JSONB, types.Bool}: Explicit,
 }
 
 // CanCast reports whether Cast would succeed.
@@ -68,7 +70,7 @@ func castContext(from, to types.Type) Context {
 		return Implicit
 	case fromRank >= 0 && toRank >= 0, isString(to), isIdentifier(from) && (to == types.Int4 || to == types.Int8):
 		return Assignment
-	case isString(from):
+	case isString(from), from == types.JSONB && toRank >= 0:
 		return Explicit
 	case from.Elem() != 0 && to.Elem() != 0 && to.LowerBound() == 1:
 		return castContext(from.Elem(), to.Elem())
@@ -86,9 +88,14 @@ func Cast(from, to types.Type, context Context) (*Function, error) {
 		ID: formatID(CastName, []types.Type{from, to}, nil), Name: CastName,
 		Args: []types.Type{from}, Result: to, Strict: true,
 	}
+	if from == types.JSONB || to == types.JSONB {
+		f.Since = version.V7
+	}
 	switch {
 	case from == to:
 		identity(f)
+	case from == types.JSONB && to.Kind() != types.KindText:
+		castJSONB(f)
 	case from.Elem() != 0 && to.Elem() != 0:
 		return f, castElements(f)
 	case isReference(to) || isReference(from) && to.Kind() == types.KindInt:

@@ -49,7 +49,7 @@ func toJSON(env *Env, t types.Type, v types.Value) (string, error) {
 	default:
 	}
 	text := env.castToText(t, v)
-	if t == types.JSON || v.Kind() != types.KindText && t != types.OID && json.Valid([]byte(text)) {
+	if t == types.JSON || t == types.JSONB || v.Kind() != types.KindText && t != types.OID && json.Valid([]byte(text)) {
 		return text, nil
 	}
 	return quoteJSON(text), nil

@@ -106,7 +106,7 @@ func (e *editor) changeType(table *catalog.Table, at int, node *pg.ColumnDef) er
 	for _, index := range table.Rules.Indexes {
 		err = cmp.Or(err, checkIndexable(table, index.Columns))
 	}
-	return cmp.Or(err, checkStoredAlike(table))
+	return cmp.Or(err, checkKeyTypes(table), checkStoredAlike(table))
 }
 
 // checkUnviewed refuses to change the type of a column that a view reads.

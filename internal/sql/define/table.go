@@ -134,6 +134,9 @@ func (e *editor) column(node *pg.ColumnDef) (c catalog.Column, isKey bool, err e
 		}
 	}
 	c, err = bind.Column(e.Source, node, typeName, value, e.Evaluate)
+	if err == nil && c.Type == types.JSONB {
+		err = e.catalog.CheckV7("the type jsonb")
+	}
 	c.NotNull, c.Sequence = notNull || sequence != nil, sequence
 	return c, isKey, cmp.Or(err, checkSequence(c))
 }
@@ -226,6 +229,13 @@ func (d *draft) finishKey() error {
 			return sqlstate.Errorf(pgerrcode.DuplicateColumn, "column %q appears twice in primary key constraint", name)
 		}
 		d.PrimaryKey, d.Columns[part].NotNull = append(d.PrimaryKey, part), true
+	}
+	return checkKeyTypes(d.Table)
+}
+
+func checkKeyTypes(table *catalog.Table) error {
+	if slices.ContainsFunc(table.PrimaryKey, func(at int) bool { return table.Columns[at].Type == types.JSONB }) {
+		return sqlstate.NotSupported("a column of type jsonb in a primary key")
 	}
 	return nil
 }

@@ -5,14 +5,20 @@ import (
 	"shoal/internal/values/types"
 )
 
-// IsPadded reports whether values of type t can differ in trailing spaces and still be equal.
-func IsPadded(t types.Type) bool { return t == types.Bpchar || t == types.BpcharArray }
+// IsPadded reports whether values of type t can differ in trailing spaces, or a jsonb in trailing zeros, and still be equal.
+func IsPadded(t types.Type) bool {
+	return t == types.Bpchar || t == types.BpcharArray || t == types.JSONB
+}
 
 // Unpadded returns what stands for e wherever values are compared, hashed or sorted.
 func Unpadded(e Expr) Expr {
 	from, to := e.ResultType(), types.Text
 	if !IsPadded(from) {
 		return e
+	}
+	if from == types.JSONB {
+		f, _ := builtin.Resolve(builtin.JSONKeyName, []types.Type{from}) // It is built in.
+		return &Call{Func: f, Args: []Expr{e}, Type: f.Result}
 	}
 	if from.Elem() != 0 {
 		to = types.TextArray

@@ -44,6 +44,7 @@ var columnTypes = []columnType{
 	{"interval", []string{"'1 mon -1 day 0.000001 s'", "'25 hours'"}},
 	{"interval hour to minute", []string{"'1:30:40'", "'2 days 03:00'"}},
 	{"uuid", []string{"'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'"}},
+	{"jsonb", []string{`'{"b": [1.0, null], "a": "it''s"}'`, "'null'"}},
 	{"bytea", []string{`'\x00ff'`, "''"}},
 	{"int4[]", []string{"'{}'", "ARRAY[1, NULL]"}},
 	{"varchar(2)[]", []string{`'{"a,",NULL}'`}},

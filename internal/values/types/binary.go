@@ -28,6 +28,9 @@ var binarySigns = map[decimalForm]int64{formNaN: binaryNaN, formInfinity: binary
 
 // AppendBinary appends PostgreSQL's binary form of v, a value of type t that is not NULL.
 func AppendBinary(dst []byte, t Type, v Value) []byte {
+	if t == JSONB {
+		dst = append(dst, jsonbVersion...)
+	}
 	switch v.Kind() {
 	case KindBool, KindInt, KindTime:
 		return appendSized(dst, t.Size(), v.word)
@@ -174,6 +177,10 @@ func readBinary(r *wire.Reader, t Type) (Value, error) {
 		text := string(r.Take(r.Len()))
 		if t.holdsBytes() {
 			return NewText(text), nil
+		}
+		if t == JSONB {
+			// Any other version fails as JSON.
+			text = strings.TrimPrefix(text, jsonbVersion)
 		}
 		if t == Char {
 			text = strings.TrimSuffix(text, "\x00")

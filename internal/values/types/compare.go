@@ -35,10 +35,12 @@ func Compare(a, b Value) int {
 	}
 }
 
-// CompareAs returns Compare for the values of a type. In a char(n), trailing spaces do not count.
+// CompareAs returns Compare for the values of a type. In a char(n), trailing spaces do not count, nor in a jsonb the scale of numbers.
 func CompareAs(t Type) func(a, b Value) int {
 	if t == Bpchar || t == BpcharArray {
 		return comparePadded
+	} else if t == JSONB {
+		return compareJSONB
 	}
 	return Compare
 }

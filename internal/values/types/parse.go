@@ -109,6 +109,12 @@ func parseString(t Type, input string) (Value, error) {
 		return Value{}, err
 	}
 	switch {
+	case t == JSONB:
+		document, err := ParseDocument(input)
+		if err != nil {
+			return Value{}, err
+		}
+		return NewJSONB(document)
 	case t == JSON && !json.Valid([]byte(input)):
 		return Value{}, invalidSyntax(t, input)
 	case t == Name && len(input) > maxNameLength:

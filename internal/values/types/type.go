@@ -43,6 +43,7 @@ const (
 	Void         Type = 2278
 	UUID         Type = 2950
 	Trigger      Type = 2279 // only so that clients can name it
+	JSONB        Type = 3802 // needs cluster version 7
 	Regnamespace Type = 4089
 )
 
@@ -166,6 +167,7 @@ var scalars = [...]description{
 	{TimeVector, "timevector_tstz_f64", "timevector_tstz_f64", KindText, variableSize, PseudoCategory, 0, 0},
 	{UUID, "uuid", "uuid", KindText, UUIDBytes, UserCategory, UUIDArray, 0},
 	{Regnamespace, "regnamespace", "regnamespace", KindText, 4, NumberCategory, RegnamespaceArray, 0},
+	{JSONB, "jsonb", "jsonb", KindText, variableSize, UserCategory, 0, 0},
 }
 
 // descriptions starts with the zero description, which stands for every OID that
