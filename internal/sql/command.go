@@ -183,6 +183,7 @@ func (x *execution) discard(node *pg.DiscardStmt) (tag string, err error) {
 		}
 		s.deadline = 0
 		s.closeNamedStatements()
+		x.UnlockAllAdvisory()
 		s.transaction.closeCursors(everyCursor)
 		s.settings = sessionSettings{s.startup, s.startup}
 	}

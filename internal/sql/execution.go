@@ -327,6 +327,11 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	if len(args) != len(s.parameters) {
 		return "", sqlstate.Errorf(pgerrcode.UndefinedParameter, "the statement has %d parameters, and %d were given", len(s.parameters), len(args))
 	}
+	if x.session.advisory != nil {
+		if err := x.session.checkAdvisory(x.snapshot.Catalog); err != nil {
+			return "", err
+		}
+	}
 	if x.mayMissRevocation(s) {
 		x.session.refreshRights(x.ctx)
 	}

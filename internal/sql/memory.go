@@ -100,6 +100,9 @@ func parseWithin(held *memory.Reservation, source *parse.Statement) (*pg.Node, e
 func (s *Session) endTransaction() {
 	t := &s.transaction
 	s.abandonPending(0)
+	if s.advisory != nil {
+		s.releaseAdvisory(0, func(lock *advisoryLock) { lock.inTransaction = false })
+	}
 	s.changes.Release()
 	t.closeCursors(func(c *cursor) bool { return c.savepoints != outlivedTransaction })
 	t.held.drop()

@@ -36,6 +36,8 @@ type program struct {
 	unhides []catalog.TableID
 	// feed is set if it calls shoal.changes.
 	feed *feedPlan
+	// locks is set if it is a SELECT ... FOR UPDATE, whose rows have more columns than its result.
+	locks bool
 	// narrowed is set if indexes are of use to it.
 	narrowed *rules.Narrowed
 }

@@ -34,8 +34,9 @@ const (
 // through its context, and a cause that is a *sqlstate.Error is what the client gets.
 // Every error that its methods return has already failed the transaction.
 type Session struct {
-	console bool
-	restore backup.Restore
+	console  bool
+	restore  backup.Restore
+	advisory map[string]*advisoryLock
 	// deadline is by when its writes and commits must begin.
 	deadline backend.Deadline
 	// rounded is what parsing has rounded in the running statement's parameters.
@@ -349,6 +350,7 @@ func (s *Session) Sync(ctx context.Context) error {
 // Close rolls back the transaction, which frees its memory and stops its cursors.
 func (s *Session) Close() {
 	s.rollback()
+	s.unlockAllAdvisory(0)
 	s.transaction.closeCursors(everyCursor)
 	s.releaseUnused()
 	for name := range s.statements {

@@ -177,7 +177,7 @@ func (p *planner) plan(tree *pg.Node) error {
 			if p.path == (pgcatalog.SearchPath{}) {
 				p.dependencies = newDependencies(p.catalog, p.relations)
 			}
-			p.isQuery = p.change == nil
+			p.isQuery = err == nil && p.change == nil && !query.locks
 			p.onlyReads = err == nil && p.change == nil && !p.role.Writes() && len(query.tables) > 0 && !query.virtual && !p.hasEffects
 			return err
 		}
@@ -214,7 +214,13 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 	if bound.Feed != nil {
 		query.feed, p.usesTables = newFeedPlan(p.catalog, bound), true
 	}
-	if bound.Change == nil {
+	if query.locks = bound.Locked != nil; query.locks {
+		width, tables := len(bound.Result), bound.Locked
+		p.run = func(x *execution) (string, error) {
+			err := x.answerLocking(query, width, tables)
+			return countTag("SELECT", x.rows), err
+		}
+	} else if bound.Change == nil {
 		p.run = func(x *execution) (string, error) {
 			err := x.answer(query)
 			if x.draws.Locked && x.rows == 0 {

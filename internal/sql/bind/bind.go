@@ -52,6 +52,8 @@ type Statement struct {
 	Unfilled string
 	// Feed is set if Query calls shoal.changes.
 	Feed *Feed
+	// Locked has the tables of FOR UPDATE. In Query, a whole row of each follows the result's columns.
+	Locked []*catalog.Table
 	// Result is nil if the statement returns no rows.
 	Result []catalog.Column
 	// Role is the weakest that may run the statement.
@@ -99,7 +101,11 @@ func (b *binder) bind(tree *pg.Node, declared []types.Type) *Statement {
 	}
 	switch node := tree.Node.(type) {
 	case *pg.Node_SelectStmt:
+		b.outermost = node.SelectStmt
 		result := b.finish(b.query(node.SelectStmt, nil))
+		for _, table := range b.statement.Locked {
+			result.columns = result.columns[:len(result.columns)-len(table.Columns)]
+		}
 		b.statement.Query, b.statement.Result = b.fitWidths(result.node), describe(result.columns)
 		for i, c := range result.columns {
 			b.statement.Result[i].Modifiers = b.modifiersOf(c.expr)
@@ -138,6 +144,8 @@ type binder struct {
 	// constantParts is the size of the long constants so far.
 	constantParts int
 
+	// outermost is the statement, if that is a query.
+	outermost *pg.SelectStmt
 	// stored is set within a view or a default, whose locations are not in source.
 	stored bool
 	// widths limits the columns of the relations that the enclosing view reads.

@@ -53,7 +53,7 @@ func (b *binder) typeName(node *pg.TypeName) (named types.Type, modifiers []int6
 
 // checkStorableNow refuses a type that some node may not know.
 func (b *binder) checkStorableNow(at int32, t types.Type) {
-	if t == types.JSONB && b.catalog != nil {
+	if t.HoldsJSONB() && b.catalog != nil {
 		b.check(at, b.catalog.CheckV7("the type jsonb"))
 	}
 }

@@ -44,8 +44,8 @@ func (b *binder) query(node *pg.SelectStmt, outer *scope) relation {
 	switch {
 	case node.IntoClause != nil:
 		b.refuse(nowhere, "SELECT INTO")
-	case len(node.LockingClause) > 0:
-		b.refuse(nowhere, "FOR UPDATE or FOR SHARE")
+	case len(node.LockingClause) > 0 && (node != b.outermost || node.Op != pg.SetOperation_SETOP_NONE || len(node.ValuesLists) > 0):
+		b.refuse(nowhere, "FOR UPDATE or FOR SHARE anywhere but in a plain, outermost SELECT")
 	}
 	b.relations++
 	if b.relations > maxRelations {

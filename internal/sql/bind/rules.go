@@ -127,7 +127,7 @@ func Comparable(a, b types.Type) bool {
 // Indexable reports whether an index can tell a type's values apart, and look for a list of them.
 func Indexable(t types.Type) bool {
 	_, err := builtin.Resolve("=", []types.Type{t, t})
-	return err == nil && t.Array() != 0
+	return err == nil && t.Array() != 0 && t != types.JSONB
 }
 
 // arbiters returns the unique indexes that ON CONFLICT names.

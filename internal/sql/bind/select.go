@@ -18,6 +18,8 @@ type selection struct {
 	// targets is the select list, followed by what only ORDER BY and DISTINCT ON need.
 	targets []column
 	visible int
+	// locked is the last of the targets, which are for FOR UPDATE.
+	locked int
 
 	// input is FROM, filtered by where.
 	input         plan.Node
@@ -69,6 +71,11 @@ func (b *binder) clauses(node *pg.SelectStmt, outer *scope) *selection {
 		s.in(listClause("DISTINCT ON"))
 		q.distinctOn = plan.Map(b.flatten(node.DistinctClause), target)
 	}
+	if len(node.LockingClause) > 0 {
+		b.checkLockable(q)
+		rows := b.lockedTargets(node, from, s)
+		q.targets, q.locked = append(q.targets, rows...), len(rows)
+	}
 	q.volatile = b.volatile > volatile
 	return q
 }
@@ -92,7 +99,7 @@ func (b *binder) selectQuery(node *pg.SelectStmt, outer *scope) relation {
 	input = b.sortAndLimit(input, q.order, node, q.scope)
 	whole := computeLate(input, late)
 	if !b.existential[node] || !q.hasRowIfInputHas() {
-		return relation{whole, q.targets[:q.visible]}
+		return relation{whole, append(slices.Clip(q.targets[:q.visible]), q.targets[len(q.targets)-q.locked:]...)}
 	}
 	rows := q.input
 	if limit, ok := input.(*plan.Limit); ok {

@@ -88,7 +88,7 @@ func Cast(from, to types.Type, context Context) (*Function, error) {
 		ID: formatID(CastName, []types.Type{from, to}, nil), Name: CastName,
 		Args: []types.Type{from}, Result: to, Strict: true,
 	}
-	if from == types.JSONB || to == types.JSONB {
+	if from.HoldsJSONB() || to.HoldsJSONB() {
 		f.Since = version.V7
 	}
 	switch {

@@ -31,7 +31,7 @@ var registry = sync.OnceValue(func() map[string][]*definition {
 		comparisons(), arithmetic(), modifierFunctions(), dateArithmetic(), dateFunctions(), dateFields(), bucketFunctions(),
 		mathsFunctions(), textFunctions(), quotingFunctions(), likeFunctions(), asciiLetters.functions(), arrayFunctions(), seriesFunctions(),
 		frameFunctions(), vectorFunctions(), jsonFunctions(), templateFunctions(), numberTemplateFunctions(), sessionFunctions(), catalogFunctions(), idFunctions(),
-		jsonbFunctions(), recordFunctions(), areaFunctions(), counterFunctions(), stateFunctions(), interpolatedFunctions(false), []*definition{unnestPoints()},
+		jsonbFunctions(), advisoryFunctions(), recordFunctions(), areaFunctions(), counterFunctions(), stateFunctions(), interpolatedFunctions(false), []*definition{unnestPoints()},
 	) {
 		byName[d.Name] = append(byName[d.Name], d)
 	}

@@ -54,8 +54,9 @@ func onTwoDocuments(declaration string, f func(env *Env, a, b document) (types.V
 }
 
 func jsonbFunctions() []*definition {
+	key := pure1(JSONKeyName+"(jsonb) bytea", types.JSONKey)
 	all := slices.Concat(jsonbReaders(), jsonbTests(), jsonbEditors(), []*definition{
-		pure1(JSONKeyName+"(jsonb) bytea", types.JSONKey),
+		key, rowwise(JSONKeyName+"(_jsonb) _bytea", eachElement(&key.Function)),
 		onDocument("jsonb_typeof(jsonb) text", func(_ *Env, d document, _ []types.Value) (types.Value, error) { return types.NewText(kindOf(d)), nil }),
 		onDocument("jsonb_array_length(jsonb) int4", func(_ *Env, d document, _ []types.Value) (types.Value, error) {
 			elements, err := as[jsonArray](d, "get the array length of")

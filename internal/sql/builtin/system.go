@@ -82,8 +82,6 @@ func sessionFunctions() []*definition {
 			const longest = 1e9
 			return "", env.Session.Sleep(time.Duration(max(min(seconds, longest), 0) * float64(time.Second)))
 		}).needingSession(Volatile),
-		// Pools call this to reset a session, which never holds a lock.
-		constant("pg_advisory_unlock_all() void", types.NewText("")),
 		constant("pg_is_in_recovery() bool", types.NewBool(false)),
 		constant("pg_my_temp_schema() oid", types.NewInt(0)),
 		constant("pg_client_encoding() name", types.NewText("UTF8")),

@@ -134,7 +134,7 @@ func (e *editor) column(node *pg.ColumnDef) (c catalog.Column, isKey bool, err e
 		}
 	}
 	c, err = bind.Column(e.Source, node, typeName, value, e.Evaluate)
-	if err == nil && c.Type == types.JSONB {
+	if err == nil && c.Type.HoldsJSONB() {
 		err = e.catalog.CheckV7("the type jsonb")
 	}
 	c.NotNull, c.Sequence = notNull || sequence != nil, sequence
@@ -234,7 +234,7 @@ func (d *draft) finishKey() error {
 }
 
 func checkKeyTypes(table *catalog.Table) error {
-	if slices.ContainsFunc(table.PrimaryKey, func(at int) bool { return table.Columns[at].Type == types.JSONB }) {
+	if slices.ContainsFunc(table.PrimaryKey, func(at int) bool { return table.Columns[at].Type.HoldsJSONB() }) {
 		return sqlstate.NotSupported("a column of type jsonb in a primary key")
 	}
 	return nil

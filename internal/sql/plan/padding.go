@@ -7,7 +7,7 @@ import (
 
 // IsPadded reports whether values of type t can differ in trailing spaces, or a jsonb in trailing zeros, and still be equal.
 func IsPadded(t types.Type) bool {
-	return t == types.Bpchar || t == types.BpcharArray || t == types.JSONB
+	return t == types.Bpchar || t == types.BpcharArray || t.HoldsJSONB()
 }
 
 // Unpadded returns what stands for e wherever values are compared, hashed or sorted.
@@ -16,7 +16,7 @@ func Unpadded(e Expr) Expr {
 	if !IsPadded(from) {
 		return e
 	}
-	if from == types.JSONB {
+	if from.HoldsJSONB() {
 		f, _ := builtin.Resolve(builtin.JSONKeyName, []types.Type{from}) // It is built in.
 		return &Call{Func: f, Args: []Expr{e}, Type: f.Result}
 	}

@@ -144,3 +144,39 @@ func TestAnIndexThatIsBuiltBesideWritesHasEveryRowAndNoOther(t *testing.T) {
 		t.Errorf("a row by its value is read so: %s %v", text, err)
 	}
 }
+
+func TestRulesWaitForTheClusterVersion(t *testing.T) {
+	c := nodetest.Start(t, 1, nodetest.Unfinalized)
+	connection := c.Connect(0)
+	for _, want := range []string{pgerrcode.ObjectNotInPrerequisiteState, ""} {
+		for _, statement := range []string{
+			"CREATE INDEX ON equipment (model)", "CREATE TABLE a (n int CHECK (n > 0))", "ALTER TABLE work_orders ADD FOREIGN KEY (plant, line, device) REFERENCES equipment",
+			"ALTER TABLE equipment ALTER vendor SET NOT NULL", "ALTER TABLE equipment ADD n int NOT NULL", "CREATE TABLE b (d jsonb[])",
+			"CREATE TABLE c AS SELECT to_jsonb(1)", "SELECT pg_advisory_xact_lock(1)",
+		} {
+			if code, _ := untilAnswered(t.Context(), connection, statement); code != want {
+				t.Errorf("%s gave %q, and not %q", statement, code, want)
+			}
+		}
+		c.Finalize(0)
+	}
+}
+
+func TestAnAdvisoryLockKeepsSessionsOfSeveralNodesInTurn(t *testing.T) {
+	tier.Long(t)
+	const nodes, turns = 3, 5
+	c := startSplit(t, nodes, "CREATE TABLE IF NOT EXISTS counts (n int)")
+	var sessions sync.WaitGroup
+	for i := range nodes {
+		connection := c.Connect(i)
+		sessions.Go(func() {
+			for range turns {
+				if code, _ := untilAnswered(t.Context(), connection, "BEGIN; SELECT pg_advisory_xact_lock(1); INSERT INTO counts SELECT count(*) FROM counts; COMMIT"); code != "" {
+					t.Errorf("a turn gave %s", code)
+				}
+			}
+		})
+	}
+	sessions.Wait()
+	c.Await(0, "t", fmt.Sprintf("SELECT concat(count(*) >= %d AND count(*) = count(DISTINCT n)) FROM counts", nodes*turns))
+}

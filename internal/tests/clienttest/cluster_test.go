@@ -9,10 +9,14 @@ import (
 	"shoal/internal/server/node/nodetest"
 )
 
+func startEmpty(t *testing.T) *nodetest.Cluster {
+	t.Parallel()
+	return nodetest.Start(t, 1)
+}
+
 // startCluster returns one node that holds testdata/plant.sql.
 func startCluster(t *testing.T) *nodetest.Cluster {
-	t.Parallel()
-	cluster := nodetest.Start(t, 1)
+	cluster := startEmpty(t)
 	script, err := os.ReadFile("testdata/plant.sql")
 	must(t, err)
 	for statement := range strings.SplitSeq(string(script), ";\n") {

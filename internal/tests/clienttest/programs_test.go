@@ -13,6 +13,9 @@ var (
 	python = flag.String("python", "/usr/bin/python3", "the interpreter that has the Python clients")
 )
 
+// migrationsPython has newer releases than Debian's.
+const migrationsPython = "testdata/python/bin/python"
+
 // jdbcDriver is where Debian's package puts it.
 const jdbcDriver = "/usr/share/java/postgresql.jar"
 
@@ -63,6 +66,22 @@ func TestNodePrograms(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			need(t, "node", "-e", "require('./testdata/node/node_modules/"+name+"')")
 			run(t, "node", "testdata/node/with_"+name+".js", startCluster(t).SQLURL(0))
+		})
+	}
+}
+
+// Each tool runs its own migrations forward and back, and finds nothing left to change in between.
+func TestMigrations(t *testing.T) {
+	for _, name := range []string{"django", "alembic", "pandas"} {
+		t.Run(name, func(t *testing.T) {
+			need(t, migrationsPython, "-c", "import "+name)
+			run(t, migrationsPython, "testdata/migrate_"+name+".py", startEmpty(t).SQLURL(0), t.TempDir())
+		})
+	}
+	for _, name := range []string{"typeorm", "prisma"} {
+		t.Run(name, func(t *testing.T) {
+			need(t, "ls", "testdata/node/node_modules/"+name)
+			run(t, "node", "testdata/node/migrate_"+name+".js", startEmpty(t).SQLURL(0), t.TempDir())
 		})
 	}
 }

@@ -39,7 +39,7 @@ func Compare(a, b Value) int {
 func CompareAs(t Type) func(a, b Value) int {
 	if t == Bpchar || t == BpcharArray {
 		return comparePadded
-	} else if t == JSONB {
+	} else if t.HoldsJSONB() {
 		return compareJSONB
 	}
 	return Compare

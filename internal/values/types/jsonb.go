@@ -171,7 +171,13 @@ func appendDocumentKey(dst []byte, document Document) []byte {
 	return append(dst, keyJSONNull)
 }
 
+// HoldsJSONB reports whether t is jsonb, or an array of that.
+func (t Type) HoldsJSONB() bool { return t == JSONB || t == JSONBArray }
+
 func compareJSONB(a, b Value) int {
+	if a.Kind() == KindArray && b.Kind() == KindArray {
+		return slices.CompareFunc(a.Elements(), b.Elements(), compareJSONB)
+	}
 	if a.IsNull() || b.IsNull() || a == b {
 		return Compare(a, b)
 	}

@@ -73,6 +73,7 @@ const (
 	RegclassArray     Type = 2210
 	RegtypeArray      Type = 2211
 	UUIDArray         Type = 2951
+	JSONBArray        Type = 3807
 	RegnamespaceArray Type = 4090
 )
 
@@ -167,7 +168,7 @@ var scalars = [...]description{
 	{TimeVector, "timevector_tstz_f64", "timevector_tstz_f64", KindText, variableSize, PseudoCategory, 0, 0},
 	{UUID, "uuid", "uuid", KindText, UUIDBytes, UserCategory, UUIDArray, 0},
 	{Regnamespace, "regnamespace", "regnamespace", KindText, 4, NumberCategory, RegnamespaceArray, 0},
-	{JSONB, "jsonb", "jsonb", KindText, variableSize, UserCategory, 0, 0},
+	{JSONB, "jsonb", "jsonb", KindText, variableSize, UserCategory, JSONBArray, 0},
 }
 
 // descriptions starts with the zero description, which stands for every OID that

@@ -32,3 +32,10 @@ FROM work_orders WHERE status = 'open' GROUP BY plant, line, device;
 -- Statuses beside readings, and readings that came marked as bad.
 INSERT INTO text_readings SELECT plant, line, device, sensor || '.quality', ts, CASE WHEN value > 1e9 THEN 'Good' ELSE 'Uncertain' END FROM meters WHERE device = 'd01';
 INSERT INTO rejected_readings SELECT 'p01', 'l1', 'd0' || n % 3 + 1, 'running', timestamptz '2024-03-29 00:00:07Z' + n * interval '5 hours', 0, 'bad', '2024-04-02Z' FROM generate_series(0, 15) n;
+
+-- Indexes, which no answer may depend on.
+CREATE INDEX ON work_orders (id);
+CREATE INDEX ON work_orders (priority, status);
+CREATE INDEX ON equipment (vendor);
+CREATE INDEX ON batches (batch);
+ALTER TABLE models ADD UNIQUE (code), ADD CHECK (axes >= 0);

@@ -70,7 +70,11 @@ func auditEntries(ctx context.Context, r *traffic.Run, n *traffic.Node) error {
 			continue
 		}
 		err = r.Session(ctx, "free code", n, func(run traffic.Session) error {
-			_, err := run("BEGIN; INSERT INTO @ruled VALUES (%s, -1, %d, 0, NULL); ROLLBACK", r.Fleet.At(0), code)
+			// The session rolls this back.
+			if _, err := run("BEGIN"); err != nil {
+				return err
+			}
+			_, err := run("INSERT INTO @ruled VALUES (%s, -1, %d, 0, NULL)", r.Fleet.At(0), code)
 			if history.Code(err) == pgerrcode.UniqueViolation {
 				r.Violate("index", "no row has the code %d, and it cannot be taken, on %s", code, r.Place(n))
 				return nil

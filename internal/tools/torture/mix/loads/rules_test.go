@@ -19,7 +19,7 @@ func TestAnIndexThatDiffersFromItsTableIsCaught(t *testing.T) {
 	} {
 		s := mixtest.NewStandIn(t)
 		s.On("UNION ALL", c.reply)
-		s.On("ROLLBACK", c.insert, "")
+		s.On("INSERT", c.insert, "")
 		s.Audited(newRules(s.Run))
 		mixtest.Expect(&s.History, t, name, c.want)
 	}

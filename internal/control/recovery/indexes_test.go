@@ -1,0 +1,38 @@
+package recovery_test
+
+import (
+	"testing"
+
+	"shoal/internal/tests/tier"
+	"shoal/internal/tools/client"
+)
+
+func TestAnIndexThatHasLostEntriesIsNotTrustedUntilItIsBuiltAgain(t *testing.T) {
+	tier.Long(t)
+	c := withIdleNodes(t, 1)
+	c.run(0, "CREATE TABLE IF NOT EXISTS parts (plant text, line text, device text, id int UNIQUE, PRIMARY KEY (plant, line, device))")
+	c.run(0, "CREATE TABLE IF NOT EXISTS uses (part int REFERENCES parts (id))")
+	c.run(0, "SELECT shoal.split('p')")
+	// Node 3 has only the entries, and node 4 only the rows.
+	c.move("d", 3, 4)
+	c.Stop(2)
+	c.run(3, "INSERT INTO parts VALUES ('p', 'l', 'd', 7) ON CONFLICT DO NOTHING")
+	c.expectCount(3, "parts", 1)
+	c.Crash(0, 1)
+	c.Restart(2)
+	c.recover(3, 1, 2)
+	c.expectCount(2, "parts WHERE id = 7", 1)
+	expect := func(statement, want string) {
+		t.Helper()
+		if _, err := c.Connect(2).Exec(t.Context(), statement); client.Code(err) != want {
+			t.Errorf("%s gave %v", statement, err)
+		}
+	}
+	const duplicate, child = "INSERT INTO parts VALUES ('p', 'l', 'e', 7)", "INSERT INTO uses VALUES (7)"
+	expect(duplicate, "55000")
+	expect(child, "55000")
+	c.run(2, "REINDEX DATABASE shoal")
+	expect(duplicate, "23505")
+	expect(child, "")
+	c.expectCount(2, "parts WHERE id = 7", 1)
+}

@@ -1,0 +1,96 @@
+package sql
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/sql/commit"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+)
+
+// maxAdvisoryLocks bounds those of a session, since each is an entry in the catalog that must be renewed.
+const maxAdvisoryLocks = 16
+
+// advisoryLock is one that a session holds.
+type advisoryLock struct {
+	commit.Claim
+	// since is a version of the catalog that is older than the lock.
+	since uint64
+	// times counts the takings that the session must undo, and inTransaction is set if it has another until its transaction ends.
+	times         int
+	inTransaction bool
+}
+
+// LockAdvisory implements builtin.Advisor.
+func (x *execution) LockAdvisory(key string, waits, forTransaction bool) (bool, error) {
+	s := x.session
+	if err := cmp.Or(x.authorize(catalog.WriteRole), x.catalog.CheckV7("an advisory lock")); err != nil {
+		return false, err
+	}
+	lock := s.advisory[key]
+	if lock == nil {
+		if len(s.advisory) == maxAdvisoryLocks {
+			return false, sqlstate.Errorf(sqlstate.PastLimit, "a session can hold at most %d advisory locks", maxAdvisoryLocks)
+		}
+		lock = &advisoryLock{}
+		if taken, err := s.engine.committer.Take(x.ctx, &lock.Claim, catalog.Subject("advisory lock "+key), waits, x.changeCatalog); !taken {
+			return false, err
+		}
+		if s.advisory == nil {
+			s.advisory = map[string]*advisoryLock{}
+		}
+		s.advisory[key], lock.since = lock, x.config().Schema.Catalog().Version
+	}
+	if forTransaction {
+		lock.inTransaction = true
+	} else {
+		lock.times++
+	}
+	return true, nil
+}
+
+// UnlockAdvisory implements builtin.Advisor.
+func (x *execution) UnlockAdvisory(key string) bool {
+	lock := x.session.advisory[key]
+	if lock == nil || lock.times == 0 {
+		x.warn(pgerrcode.Warning, "you don't own a lock of type ExclusiveLock")
+		return false
+	}
+	lock.times--
+	x.session.releaseAdvisory(backend.EndAfter, func(*advisoryLock) {})
+	return true
+}
+
+// UnlockAllAdvisory implements builtin.Advisor.
+func (x *execution) UnlockAllAdvisory() { x.session.unlockAllAdvisory(backend.EndAfter) }
+
+func (s *Session) unlockAllAdvisory(patience time.Duration) {
+	s.releaseAdvisory(patience, func(lock *advisoryLock) { lock.times = 0 })
+}
+
+// releaseAdvisory gives up the locks that are no longer needed after each has been changed.
+func (s *Session) releaseAdvisory(patience time.Duration, change func(*advisoryLock)) {
+	for key, lock := range s.advisory {
+		if change(lock); lock.times == 0 && !lock.inTransaction {
+			delete(s.advisory, key)
+			s.Pause()
+			s.engine.committer.Release(&lock.Claim, patience)
+		}
+	}
+}
+
+// checkAdvisory fails, once, if the session's node could not renew one of its locks, which another may then have taken.
+func (s *Session) checkAdvisory(stored *catalog.Catalog) error {
+	for key, lock := range s.advisory {
+		if stored != nil && stored.Version > lock.since && !lock.StandsIn(stored) {
+			lock.times, lock.inTransaction = 0, false
+			s.releaseAdvisory(0, func(*advisoryLock) {})
+			return sqlstate.Errorf(pgerrcode.LockNotAvailable, "the session has lost the advisory lock %s, because its node could not renew that in time", key)
+		}
+	}
+	return nil
+}
