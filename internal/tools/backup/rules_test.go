@@ -18,7 +18,7 @@ func TestARestoredTableHasItsRulesOrSaysWhichItLacks(t *testing.T) {
 	expectRules := func(when string) {
 		t.Helper()
 		for statement, want := range map[string]string{
-			"SELECT id FROM jobs WHERE code = 'b'": answer(t, connection, "SELECT 2"), "INSERT INTO jobs VALUES (3, 'a')": "error 23505",
+			"SELECT id FROM jobs WHERE code = 'b'": answer(t, connection, "SELECT 2 AS id"), "INSERT INTO jobs VALUES (3, 'a')": "error 23505",
 			"INSERT INTO jobs VALUES (3, '')": "error 23514", "INSERT INTO jobs VALUES (3, 'c', 9)": "error 23503", "DELETE FROM jobs WHERE id = 1": "error 23503",
 		} {
 			if got := answer(t, connection, statement); got != want {
