@@ -16,7 +16,10 @@ type Advisor interface {
 
 func advisoryFunctions() []*definition {
 	all := []*definition{env0("pg_advisory_unlock_all() void", func(env *Env) string {
-		env.Session.(Advisor).UnlockAllAdvisory()
+		// Release 0.5.0 may put it in a fragment, where there is no session.
+		if session, ok := env.Session.(Advisor); ok {
+			session.UnlockAllAdvisory()
+		}
 		return ""
 	}).needingSession(Volatile)}
 	for _, args := range [...]string{"int8", "int4, int4"} {
