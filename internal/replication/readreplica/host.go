@@ -14,7 +14,7 @@ const (
 	// A node with no copy, and no read replica to feed, does not tick.
 	tickInterval = 50 * time.Millisecond
 	// gatherFor comes out of the lead of every range that has standing copies.
-	gatherFor = 6 * time.Millisecond
+	gatherFor = 9 * time.Millisecond
 	// maxInboxBytes bounds the frames that wait for a step. Later ones are dropped.
 	maxInboxBytes   = 64 << 20
 	smallFrameBytes = 2 << 10

@@ -148,17 +148,17 @@ func (d *Dealer) dealTeam(now time.Duration, z *zone, former topology.Team, shar
 	lists, hold := max(shares, 1), shrinkAfter
 	each := ceilDiv(z.serversForLoad(), lists)
 	if shares > 0 {
-		each, hold = max(each, z.serversOfShare(shares), leastCopies), copiesShrinkAfter
-		size.servers.value = max(size.servers.value, z.serversOfShare(shares))
+		ready := z.serversOfShare(shares, d.shares.sensors)
+		each, hold, size.servers.value = max(each, ready, leastCopies), copiesShrinkAfter, max(size.servers.value, ready)
 	}
 	each = size.servers.follow(now, each, hold)
-	inUse := size.relays.follow(now, z.relaysFor(max(each*lists, z.routers)), shrinkAfter)
+	inUse := size.relays.follow(now, z.relaysFor(max(z.askers(each*lists), z.routers)), shrinkAfter)
 
 	seats := newSeating(z, shares > 0)
 	relays := max(min(inUse, len(seats.ranked)/4), usualRelays)
-	team := topology.Team{Zone: z.name, Relays: seats.keep(former.Relays, relays, false), RelaysInUse: min(inUse, relays)}
+	team := topology.Team{Zone: z.name, Relays: seats.keep(former.Relays, relays, relayPart), RelaysInUse: min(inUse, relays)}
 	if relays > z.mostRoots() {
-		team.Roots = seats.keep(former.Roots, usualRelays, false)
+		team.Roots = seats.keep(former.Roots, usualRelays, relayPart)
 	}
 	each = max(min(each, (len(seats.ranked)-relays-len(team.Roots))/lists), 1)
 	for nth := range lists {
@@ -166,7 +166,7 @@ func (d *Dealer) dealTeam(now time.Duration, z *zone, former topology.Team, shar
 		if nth < len(former.Servers) {
 			servers = former.Servers[nth]
 		}
-		team.Servers = append(team.Servers, seats.keep(servers, each, true))
+		team.Servers = append(team.Servers, seats.keep(servers, each, nth))
 	}
 	seats.fill(&team)
 	return team

@@ -16,13 +16,16 @@ type seating struct {
 	ranked  []topology.Node
 	fittest int
 	members map[topology.NodeID]*backend.NodeStatus
-	// seated has the nodes with seats, and occupied counts them on each machine.
-	seated   map[topology.NodeID]bool
-	occupied map[string]int
+	// seated has the nodes with seats, and parts the shares that each machine serves.
+	seated map[topology.NodeID]bool
+	parts  map[string][]int
 }
 
+// relayPart stands for a relay among the numbers of shares.
+const relayPart = -1
+
 func newSeating(z *zone, hasCopies bool) *seating {
-	s := &seating{zone: z, hasCopies: hasCopies, members: map[topology.NodeID]*backend.NodeStatus{}, seated: map[topology.NodeID]bool{}, occupied: map[string]int{}}
+	s := &seating{zone: z, hasCopies: hasCopies, members: map[topology.NodeID]*backend.NodeStatus{}, seated: map[topology.NodeID]bool{}, parts: map[string][]int{}}
 	for _, node := range z.members {
 		s.members[node.ID] = node
 	}
@@ -31,19 +34,19 @@ func newSeating(z *zone, hasCopies bool) *seating {
 }
 
 // keep returns so many seats, with those of former that stay, and 0 for the others. A suspect stays only if it has copies.
-func (s *seating) keep(former []topology.NodeID, count int, isServer bool) []topology.NodeID {
+func (s *seating) keep(former []topology.NodeID, count, part int) []topology.NodeID {
 	seats := make([]topology.NodeID, count)
 	for i := 0; s.hasCopies && i < min(count, len(former)); i++ {
-		if node := s.members[former[i]]; node != nil && (node.State == backend.NodeLive || isServer && node.State == backend.NodeSuspect) {
-			s.seat(&seats[i], node.ID)
+		if node := s.members[former[i]]; node != nil && (node.State == backend.NodeLive || part != relayPart && node.State == backend.NodeSuspect) {
+			s.seat(&seats[i], node.ID, part)
 		}
 	}
 	return seats
 }
 
-func (s *seating) seat(seat *topology.NodeID, id topology.NodeID) {
-	*seat, s.seated[id] = id, true
-	s.occupied[s.members[id].Machine]++
+func (s *seating) seat(seat *topology.NodeID, id topology.NodeID, part int) {
+	machine := s.members[id].Machine
+	*seat, s.seated[id], s.parts[machine] = id, true, append(s.parts[machine], part)
 }
 
 // fill gives the empty seats to the last of the fittest as relays, and to the first as servers. So a node that comes or goes changes few others' roles.
@@ -54,46 +57,48 @@ func (s *seating) fill(team *topology.Team) {
 	backward = append(backward, s.ranked[end:]...)
 	for _, seats := range [][]topology.NodeID{team.Relays, team.Roots} {
 		for i := range seats {
-			s.fillSeat(&seats[i], backward)
+			s.fillSeat(&seats[i], relayPart, backward)
 		}
 	}
 	// Shares take turns, so that each gets some of the fittest.
 	for i := range team.Servers[0] {
-		for _, seats := range team.Servers {
-			s.fillSeat(&seats[i], s.ranked)
+		for nth, seats := range team.Servers {
+			s.fillSeat(&seats[i], nth, s.ranked)
 		}
 	}
 }
 
 // fillSeat also replaces a node whose machine is no longer spare, if one that is has no role.
-func (s *seating) fillSeat(seat *topology.NodeID, order []topology.Node) {
-	if *seat != 0 && s.zone.machines[s.members[*seat].Machine] && s.occupied[s.members[*seat].Machine] == 1 {
+func (s *seating) fillSeat(seat *topology.NodeID, part int, order []topology.Node) {
+	if *seat != 0 && s.zone.machines[s.members[*seat].Machine] {
 		return
 	}
 	best, least := topology.NodeID(0), 0
 	for _, node := range order {
-		if drawback := s.drawback(node); !s.seated[node.ID] && (best == 0 || drawback < least) {
+		if drawback := s.drawback(node, part); !s.seated[node.ID] && (best == 0 || drawback < least) {
 			if best, least = node.ID, drawback; least == 0 {
 				break
 			}
 		}
 	}
-	if best == 0 || *seat != 0 && least > 0 {
-		return
+	if best != 0 && (*seat == 0 || least == 0) {
+		s.seat(seat, best, part)
 	}
-	if *seat != 0 {
-		s.occupied[s.members[*seat].Machine]--
-	}
-	s.seat(seat, best)
 }
 
-// drawback is 0 for a node on a spare machine that has no role yet.
-func (s *seating) drawback(node topology.Node) (drawback int) {
+// drawback is 0 for a node on a spare machine that has no role yet. Next come spare machines that serve
+// other shares, then those with data, and last those that relay the clock or serve the same share.
+func (s *seating) drawback(node topology.Node, part int) int {
 	if !s.hasCopies {
 		return 0
 	}
-	if drawback = 2 * s.occupied[node.Machine]; !s.zone.machines[node.Machine] {
-		drawback++
+	parts := s.parts[node.Machine]
+	drawback := len(parts)
+	if !s.zone.machines[node.Machine] {
+		drawback += len(s.ranked)
+	}
+	if slices.Contains(parts, part) || len(parts) > 0 && (part == relayPart || slices.Contains(parts, relayPart)) {
+		drawback += 2 * len(s.ranked)
 	}
 	return drawback
 }

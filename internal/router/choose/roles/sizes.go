@@ -70,11 +70,22 @@ func (z *zone) serversForLoad() int {
 	return max(needed, int(least), min(int(z.machineCores/z.cores), len(z.users)/8), fewest)
 }
 
-// serversOfShare is the number with which each of some shares meets a hot spot, as far as spare machines go.
-func (z *zone) serversOfShare(shares int) int {
-	wanted := int(math.Ceil(hotCores / z.cores))
-	spare := z.spareMachines()
-	return min(wanted, (spare-z.relaysFor(min(spare, wanted*shares)))/shares)
+// serversOfShare is the number with which each of some shares of so many sensors meets a hot spot, as far as spare machines go.
+// Where those are few, a machine's nodes serve different shares, so that any hot spot has more cores.
+func (z *zone) serversOfShare(shares int, sensors int64) int {
+	wanted, spare := int(math.Ceil(hotCores/z.cores)), z.spareMachines()
+	affordable := overfullShare * standingSensorsPerCore * z.machineCores * float64(shares) / float64(max(sensors, 1))
+	perMachine := max(min(len(z.members)/len(z.machines), shares, int(affordable)), 1)
+	machines := spare - z.relaysFor(z.askers(min(spare*perMachine, wanted*shares)))
+	return min(wanted, machines*perMachine/shares)
+}
+
+// askers counts some servers by what they ask of the relays. A machine's further ones have less to do.
+func (z *zone) askers(servers int) int {
+	if spare := z.spareMachines(); servers > spare && spare > 0 && z.suitsCopies() {
+		return (servers + spare) / 2
+	}
+	return servers
 }
 
 // suitsCopies reports whether its machines are small, and its nodes' own.
@@ -131,7 +142,7 @@ func (c *shareCount) decide(now time.Duration, zones []*zone, options Options, r
 	if needed <= c.value {
 		c.fittedAt = now
 	}
-	unsuited := func(z *zone) bool { return !z.suitsCopies() || z.serversOfShare(needed) < leastCopies }
+	unsuited := func(z *zone) bool { return !z.suitsCopies() || z.serversOfShare(needed, sensors) < leastCopies }
 	switch {
 	case options.LeastShares > 0:
 		needed = options.LeastShares
