@@ -8,7 +8,7 @@
 
 | Option | Verdict |
 | --- | --- |
-| Read before every write with statuses | A second round trip for each tagged post. Only imports, very large posts and those with two lines for one time pay it |
+| Read before every write with statuses | A second round trip for each tagged post. Only imports, very large posts, those that wait in a window and those with two lines for one time pay it |
 | A command that ties a status to its value | A new format, in the hottest code |
 | **Send it as `Unchecked`, and read only for the devices that come back** | Chosen. A value that is its sensor's newest meets no other, and ranges already hold a device that has any other |
 

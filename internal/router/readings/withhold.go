@@ -33,7 +33,8 @@ func (s *readingStream) guardStatuses(ctx context.Context, snapshot backend.Snap
 		hasTwins = sameMoment(&sorted[i-1], &sorted[i])
 	}
 	var lines map[int32]bool
-	if isLeft = !s.options.OnlyStatuses && !hasTwins && fitsOneChunk(sorted); isLeft {
+	// A device that a range left alone would lose its place in a reorder window, in every write that waited with this one.
+	if isLeft = !s.options.OnlyStatuses && !hasTwins && s.window(snapshot.Catalog) == 0 && fitsOneChunk(sorted); isLeft {
 		if len(rejected) == 0 {
 			return sorted, rejected, true, nil
 		}

@@ -41,3 +41,35 @@ func TestAReorderWindowSortsOverlappingRequests(t *testing.T) {
 		{"SELECT sensor FROM rejected_readings", "old"},
 	}...)
 }
+
+func TestALateReadingCostsNoTaggedRequestItsPlaceInTheWindow(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	admin := cluster.Connect(0)
+	post := func(body string) reply {
+		return send(t, "POST", cluster.HTTPURL(0)+"/write?precision=s", body, "Authorization", "Token "+cluster.Keys.Admin.Token)
+	}
+	if got := post(tags + " old=1 1000"); got.status != 204 {
+		t.Fatal(got.body)
+	}
+	expect(t, admin, [2]string{"ALTER TABLE readings SET (reorder_window = '1s')", ""})
+	// Their readings interleave. Every other request has statuses, and the first has a late reading too.
+	const requests = 6
+	var posting sync.WaitGroup
+	for i := range requests {
+		posting.Go(func() {
+			body, want := fmt.Sprintf("%[1]s n=%[2]d %[2]d\n%[1]s n=%[3]d %[3]d\n", tags+strings.Repeat(",quality=Good", i%2), requests-i, 2*requests-i), 204
+			if i == 0 {
+				body, want = body+tags+" old=0 999", 400
+			}
+			if got := post(body); got.status != want {
+				t.Errorf("request %d got %d %s", i, got.status, got.body)
+			}
+		})
+	}
+	posting.Wait()
+	expect(t, admin, [][2]string{
+		{"SELECT count(*) FROM readings WHERE sensor = 'n'", "12"},
+		{"SELECT count(*) FROM text_readings", "6"},
+		{"SELECT sensor FROM rejected_readings", "old"},
+	}...)
+}
