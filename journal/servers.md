@@ -1,9 +1,65 @@
 # Servers in place of hubs
 
-## The question for real machines
+## The problem
 
-On one-core machines whose packets have a real cost, is every second's p99 under 100 ms through sudden jumps, a machine's loss, and a zone's loss and return?
-One machine cannot say: its packets cost a fifth as much, nothing pauses its nodes one at a time, and losing some of them loses no capacity.
-The smallest cluster with enough spare machines for seven servers of each share in each zone is 90, at `--scale 0.3` and 10,000 queries a second.
+A hub was chosen by who asked, and a standing copy by what was asked. So a query crossed both, and at each jump every hub copied the hot line from the machines that were carrying it.
+On [492 one-core machines](many-machines.md#492-one-core-machines) a jump cost up to 3,195 ms. A model of the cluster said to send each query straight to a copy, and let that read the clock. Times below are in ms.
 
-The first pair of runs left a second question: what makes up a typical second's p99 of 72, of which the log could not tell the clock from the network? 45 machines at `--scale 0.1` give each server the same work, and can tell.
+**On 90 machines the new design hides jumps, but is no better overall, and takes 30% more CPU.** Its case rests on the model and on hundreds of machines, where it has not run.
+
+## Options
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Who decides? | A pure function of the member list | Reasoned. The number of shares depends on the data's size, a key's share on the directory, and a seat on who has loaded what. None of that is in the member list. It is kept, without copies, for a cluster that is not finalized |
+| | **A table in the meta range's view** | It travels as the member list does, so no message is new |
+| How does a node find a key's share? | From its directory, and the range's cell | Reasoned. A node with five queries a second learns of a line by asking for it, so at a jump all would first ask the wrong share |
+| | Equal spans of keys | Reasoned. Each voter would feed every share, and each server hear from 34 voters in place of six |
+| | **The table lists where each share's keys start** | |
+| When does a moved range change shares? | At once | Built. After a machine's return, 59 moves gave nine seconds of 125 to 229 |
+| | **A few every 20 s, loaded before they are asked for** | Later returns had none over 100 that I could tie to this |
+| How many servers has a machine? | One | Built. 90 machines had five or six for each share and zone, and a hot spot kept them 50 to 68% busy |
+| | **One for each share, where machines are few** | 12 or 13. It doubles their memory, and what the voters send |
+| A post's own read of the clock | Fold it into the server's | Not built. A write's p99 is still 130 to 216 on these machines |
+
+`--pool` came first. It gives a query to the connection that has been idle for longest, so one slow machine does not set the p99. It gains the store nothing, and all runs below have it on both sides.
+
+## The questions for real machines
+
+1. Is every second's p99 under 100 through jumps, a machine's loss, and a zone's loss and return? One machine cannot say: its packets are cheap, nothing pauses its nodes one at a time, and losing some loses no capacity. 90 is the least with seven spare machines for each share and zone.
+2. What makes up a typical second's p99? The first runs could not tell the clock from the network. 45 machines can.
+
+## The runs
+
+90 one-core machines in three zones ran two nodes each, under `scripts/machine bench --faults --pool --scale 0.3 --query-rate 10000 --connections 720`, with a sudden jump every 15 s and a warm-up of 55 or 70 s.
+The machine with most leaders was cut off for 28 s, and later a zone for 40 or 45. Hubs are `e70df940`. Later runs of servers also have the other work of that hour. Runs compare only within a set of machines.
+Stolen time is in percent, for the median machine, the 80th percentile and the worst, before any fault. No answer was wrong, and every audit was clean.
+
+| Set | Build | Node's memory | Stolen | p50 | Typical p99 | Seconds over 100 | The zone's cut; its return | Failed | Cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A | Servers, `7abfcdc6` | 1.6 GiB | 5, 15, 43 | 28 | 80 | 46 of 180 | 1,663; 410 | 0 | 13.3 |
+| A | Hubs | | | | | Never began: the keys had already founded a cluster | | | |
+| A | Hubs | 1.6 GiB | 6, 19, 50 | 26 | 74 | 22 of 180 | 342; 330 | 0 | 13.1 |
+| B | Servers with shares in two steps and earlier hedges, `854c12e9` | 1.6 GiB | 5, 16, 59 | 29 | 84 | 57 of 165 | 3,817; 872 | 70 | 14.6 |
+| B | Hubs | 1.6 GiB | 5, 11, 49 | 26 | 75 | 34 of 165 | 133; 412 | 0 | 14.3 |
+| C | Servers with several on a machine, and frames gathered for 9 ms | 1.6 GiB | 2, 4, 21 | 20 | 55 | 5 of 165 | 189; 401 | 1 | 16.7 |
+| C | The same | Default | 2, 5, 37 | 18 | 59 | 11 of 165 | 272; 205 | 0 | 16.8 |
+| C | Hubs | Default | 1, 6, 43 | 18 | 50 | 4 of 165 | 253; 157 | 0 | 12.9 |
+
+So the answer to the first question is no. In set C, the worst of ten jumps was 71 and 161 with servers, the latter at the zone's cut, and 256 with hubs.
+Set C's hosts were calmer, so what several servers on a machine gain by themselves is known only against hubs: from 1.7 or 2.1 times their slow seconds to 1.3 and 2.8 times a much smaller number. That shows no gain.
+
+The seconds of 1,663 and 3,817 had no slow statement in the zones that stayed. I infer that the client's budget for repeats was empty, since more than a tenth of its queries already took 50 ms.
+
+### What a query waits for
+
+45 machines at `--scale 0.1` and 5,000 queries a second, with no faults, had a p50 of 22, a typical p99 of 66, and one second of 50 over 100. Stolen time was 5, 15 and 44.
+Of the sampled statements of 55 to 90 ms, 58% waited mostly for the clock. A server made 90 rounds a second, and a relay about as many, so their two pauses are about 10 ms of every query. That is the next thing to shorten: the two could share one rhythm.
+
+A voter sent each of its servers about 95 frames a second, which was four fifths of its replication's messages.
+
+## Wrong guesses
+
+- That a slow statement's "network" was that. A hub's read of the clock was not counted as the clock's.
+- That a zone's machines without voters are spare. After its return they are all empty, and six became servers just before their voters came back.
+- That hiding the jump would be enough. Hubs spread a hot spot over all of them after a second, and one share's servers keep it. With under eight of those in a zone, that costs more seconds than jumps did.
