@@ -1,0 +1,39 @@
+# One allowance for work that can wait
+
+## The problem
+
+Transfers rested for a fixed sixteenth of the cores, backlogs for seven times their own time, and other background work and live writes not at all. A flood of writes gave other plants' queries a p99 of over 200 ms in its worst seconds.
+
+## The design
+
+As in CockroachDB's elastic admission, a share of the cores follows how long others wait. The [probe for threads](threads.md) and the line give the signal. Background tasks and backlogs spend from one bucket.
+
+Live writes follow the same signal at twice the threshold, as a rate with a floor. A narrower window was tried first. It still let one request a node fill the cores, and by arithmetic it would hold back the usual ingest on a slow disk or a noisy host.
+
+Three nodes shared two virtual cores of a busy host. One client sent 2,000 queries a second, and another `--scale 0.1 --set writes.speed=80`, in posts of about 20,000 readings. For small posts it had 2,400 gateways at a speed of 60.
+Each figure is one run's query p99 in the worst 10 s, in ms.
+
+| Step, each added to the last | Large posts | Small posts |
+| --- | --- | --- |
+| Before | 157 | |
+| The allowance, with a window for live posts, and their pace after their queue | 71; 188 while traced; 129 | 553 |
+| A rate in place of the window. A post that queues is skimmed for its devices, where decoding it had taken a quarter of the node | 121 | 340 |
+| Posts of over 32 KiB wait before they are decoded, and are charged for their real readings | 63 | 1,655 |
+| Small posts queue too in a flood, and are read ahead as costly work, 32 KiB at a time | 195 | 45 |
+
+The worst seconds with large posts were mostly the flood's first, in which it copies its tables of rows and its ranges split. Rows are not paced. After those, a second's p99 was 15 to 41, where it had been 32 to 216.
+I had expected that bounding large posts would do. Small ones were the worse case, since 800 of them on each node were read ahead at once, in the turns of cheap queries.
+
+On a much slower host, in turn and once each, the old program had 2,064 in the worst 10 s and the new one 287. The new one had two seconds of 320, and 24 to 74 in the flood's others. **So the target of 50 is met only in most seconds.**
+
+## Tight cores
+
+`control-room` at 12,000 to 15,000 queries a second took 1.3 to 1.5 of two cores. A usual second had a p99 of 10 to 25 ms, and none failed. **Most jumps had 100 to 300, so the target of 25 is missed.**
+That is not background work. The new hot line is read without timelines, and each node builds about eight, which took 12 to 70 ms each. With 3 GiB a node their room is always half taken, so a build waits for 128 misses or more.
+
+[Building after six misses in 150 ms](attempts/rushed-timelines.patch), with other readers waiting for it, made the jumps worse: 46, 352, 344 and 258 ms, against 22, 169, 147 and 102. A quarter of two cores cannot absorb 24 builds at once.
+A timeline must become several times cheaper to build, or be built in pieces.
+
+## Not done
+
+Seals already go one at a time on a node unless they are urgent, and now rest. Copies that relieve a node still load as a user's work does. Long merges keep their own rest, which also spares an idle node's disk.
