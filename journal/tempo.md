@@ -51,3 +51,20 @@ A longer pause costs a dashboard a millisecond, and halves the speed of a client
 
 What is left at a fifth is 21,000 switches a second: half are waits for the network, a fifth syncs, and a sixth the runtime's monitor, which each sync wakes.
 Clusters with servers keep the usual tempo. No other was tried there.
+
+## Where it stands
+
+Six nodes on 32 cores with a real disk, in runs of 12 s in turn, with one client. The later build also has the compiled step and the other work of that day.
+The host withheld CPU in the first pair, in which the earlier build fell behind.
+
+| | `23ab5073` | After |
+| --- | --- | --- |
+| `veltra`: cores | 10.0, 9.3, 9.4 | 7.3, 6.9, 7.1 |
+| Query p99 in the worst 10 s, ms | Failed, 8.0, 10.9 | 10.5, 9.9, 9.6 |
+| Write p99 | 381, 21.9, 35.1 | 26.6, 25.0, 25.1 |
+| A fifth: cores | 4.9, 3.3, 3.1 | 3.6, 2.6, 2.5 |
+| Query p99 | 151, 5.9, 5.8 | 17.2, 7.7, 8.3 |
+| Write p99 | 182, 19.8, 19.3 | 54.5, 22.3, 22.8 |
+
+**All three aims are missed.** A busy node's median query takes 1.6 ms longer, and its write p99 about 3.
+`control-room` and `andon` gave no wrong answer at a fifth, on a host too busy to compare their cores. The peak was not measured.
