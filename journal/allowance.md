@@ -24,7 +24,8 @@ Each figure is one run's query p99 in the worst 10 s, in ms.
 The worst seconds with large posts were mostly the flood's first, in which it copies its tables of rows and its ranges split. Rows are not paced. After those, a second's p99 was 15 to 41, where it had been 32 to 216.
 I had expected that bounding large posts would do. Small ones were the worse case, since 800 of them on each node were read ahead at once, in the turns of cheap queries.
 
-On a much slower host, in turn and once each, the old program had 2,064 in the worst 10 s and the new one 287. The new one had two seconds of 320, and 24 to 74 in the flood's others. **So the target of 50 is met only in most seconds.**
+On a much slower host, in turn, the new program had 287 in the worst 10 s, the old one 2,064, and the new one again 3,981. **So the target of 50 is met only in most seconds on the quicker host.**
+The last run was not traced. Probably the floor for live writes filled the cores by itself: each of the three nodes counted on two, so together they took 600,000 readings a second whatever waited.
 
 ## Tight cores
 

@@ -52,7 +52,7 @@ Reads of writes and of open transactions are marked, and pass. That repeated [an
 
 With 5,000 rows each, every version tried ended fewer than 20. They all take turns and hold memory, so none ends. Large writes need a queue in front of their statements, which was not built.
 
-The promise check's `flood` passed after the marks. An earlier run of it failed, during which the whole machine stood still for three minutes.
+The promise check's `flood` passed after the marks, and again after that. An earlier run of it failed, during which the whole machine stood still for three minutes.
 
 ## Cores that the host takes
 
