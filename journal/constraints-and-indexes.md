@@ -51,3 +51,16 @@ An advisory lock is a pending entry in the catalog with one subject, so it has t
 ## jsonb
 
 A value is its text as PostgreSQL prints it, and each operator decodes that. `1.0` equals `1`, so grouping and sorting go by a key, through the hook that `char(n)` already had.
+
+## Figures
+
+Two million orders lay in 26 ranges and their index in four, on three nodes that shared three cores of a very busy machine. `pgbench` asked for random ids, 300 a second.
+
+| What | Result |
+| --- | --- |
+| An order by id, with no index | A median of 256 ms, from one client |
+| With `UNIQUE (id)` | Two ranges. Medians of 1.1 to 1.2 ms, and p99 of 28, 43 and 74 ms |
+| The same later, with the machine twice as busy, in turn with reads by the whole primary key | p99 of 48, 74 and 237 ms, against 36, 44 and 321 ms. So the tail is not shown to be the index's, and a p99 of 10 ms is not shown either |
+| Building it | 169 and 190 s, against about 50 s for inserting the rows. Updates went on at 30 a second from two clients, and none failed |
+
+A batch of the build touches every range of the index. Sorting batches by digest would not help, since each must also have its rows' ranges.

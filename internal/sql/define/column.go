@@ -166,7 +166,13 @@ func (e *editor) changeKey(table *catalog.Table, names []string) error {
 	if d.hasDeviceKey() {
 		table.Kind = catalog.RowTable
 	}
-	return nil
+	// A view may group by the key alone.
+	for _, view := range e.viewsOf(table.Name) {
+		if _, err := bind.UsesOf(e.catalog, view, table.Name); err != nil {
+			return sqlstate.Errorf(pgerrcode.DependentObjectsStillExist, "cannot change the primary key of %s because %s %s depends on it", table.Name, e.nounOf(view.Name), view.Name)
+		}
+	}
+	return e.checkRollups()
 }
 
 // checkStoredAlike refuses a change after which a table's key no longer goes with its kind.
