@@ -10,7 +10,7 @@ symlinkSync(fileURLToPath(new URL("node_modules", import.meta.url)), `${folder}/
 // With an adapter and the engine type "client", Prisma uses only what is in its packages, and downloads no native engine.
 writeFileSync(`${folder}/prisma.config.mjs`, `
 import { PrismaPg } from "@prisma/adapter-pg";
-export default { experimental: { adapter: true }, engine: "js", schema: "schema.prisma", adapter: async () => new PrismaPg({ connectionString: ${JSON.stringify(url)} }) };`);
+export default { experimental: { adapter: true }, engine: "js", schema: "schema.prisma", adapter: async () => new PrismaPg({ connectionString: ${JSON.stringify(url)}, allowExitOnIdle: true }) };`);
 
 function prisma(...words) {
   const done = spawnSync("node", ["node_modules/prisma/build/index.js", ...words], { cwd: folder, encoding: "utf8", env: { ...process.env, CHECKPOINT_DISABLE: "1" } });
