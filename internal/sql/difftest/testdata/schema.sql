@@ -36,6 +36,5 @@ INSERT INTO rejected_readings SELECT 'p01', 'l1', 'd0' || n % 3 + 1, 'running', 
 -- Indexes, which no answer may depend on.
 CREATE INDEX ON work_orders (id);
 CREATE INDEX ON work_orders (priority, status);
-CREATE INDEX ON calibrations (sensor);
 CREATE INDEX ON batches (batch);
 ALTER TABLE models ADD UNIQUE (code), ADD CHECK (axes >= 0);
