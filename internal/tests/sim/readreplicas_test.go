@@ -248,8 +248,11 @@ func want(readReplica *server, described *topology.Range) {
 }
 
 func TestASplitCostsAServerThatIsLoadingNoSecondSnapshot(t *testing.T) {
-	// The split comes at each moment of the load in turn.
-	for delay := 20 * time.Millisecond; delay < 130*time.Millisecond; delay += 10 * time.Millisecond {
+	// The split comes at each moment of the load in turn, which is over within 40 ms, and then after it.
+	for delay, step := 8*time.Millisecond, 2*time.Millisecond; delay < 130*time.Millisecond; delay += step {
+		if delay == 40*time.Millisecond {
+			step = 10 * time.Millisecond
+		}
 		stageChain(t, func(s *scene, last *server) {
 			for id := topology.NodeID(4); id <= last.node.id; id++ {
 				s.node(id).networkDelay = 8 * time.Millisecond
