@@ -20,6 +20,30 @@ type merged struct {
 
 type origin struct{ write, position int32 }
 
+// byTerms parts the writes that are command.Unchecked from the others, unless a sensor is in both kinds. Those terms would
+// have a range leave the others' devices alone for any late or repeated reading, and they would come again in no order.
+func byTerms(writes []*write) [][]*write {
+	var plain, unchecked []*write
+	ofUnchecked := map[sensor]bool{}
+	for _, w := range writes {
+		if w.terms.Checked == 0 {
+			plain = append(plain, w)
+			continue
+		}
+		unchecked = append(unchecked, w)
+		for _, r := range w.runs {
+			ofUnchecked[r.sensor] = true
+		}
+	}
+	shares := func(w *write) bool {
+		return slices.ContainsFunc(w.runs, func(r run) bool { return ofUnchecked[r.sensor] })
+	}
+	if len(plain) == 0 || len(unchecked) == 0 || slices.ContainsFunc(plain, shares) {
+		return [][]*write{writes}
+	}
+	return [][]*write{plain, unchecked}
+}
+
 // merge takes the strictest of the writes' terms. Of two readings with one time, the one that arrived first is saved.
 func merge(writes []*write) *merged {
 	m, terms := &merged{request: writes[0].request, writes: len(writes)}, writes[0].terms

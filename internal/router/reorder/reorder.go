@@ -137,11 +137,18 @@ func (b *Buffer) admit(waiting *window, w *write) {
 	waiting.add(w)
 }
 
-// release saves some writes as one command, and answers each.
+// release saves some writes, and answers each.
 func (b *Buffer) release(writes []*write) {
 	if len(writes) == 0 {
 		return
 	}
+	for _, alike := range byTerms(writes) {
+		b.save(alike)
+	}
+}
+
+// save is release in one command.
+func (b *Buffer) save(writes []*write) {
 	m, done := merge(writes), sched.NewLatch(b.Scheduler, 1)
 	var reply protocol.WriteReply
 	b.Propose(&m.request, m.encoded, func(outcome *protocol.WriteReply) {
