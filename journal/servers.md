@@ -17,7 +17,7 @@ On [492 one-core machines](many-machines.md#492-one-core-machines) a jump cost u
 | | Equal spans of keys | Reasoned. Each voter would feed every share, and each server hear from 34 voters in place of six |
 | | **The table lists where each share's keys start** | |
 | When does a moved range change shares? | At once | Built. After a machine's return, 59 moves gave nine seconds of 125 to 229 |
-| | **A few every 20 s, loaded before they are asked for** | Later returns had none over 100 that I could tie to this |
+| | **A few every 20 s, loaded before they are asked for** | Three later returns were followed by at most one such second |
 | How many servers has a machine? | One | Built. 90 machines had five or six for each share and zone, and a hot spot kept them 50 to 68% busy |
 | | **One for each share, where machines are few** | 12 or 13. It doubles their memory, and what the voters send |
 | A post's own read of the clock | Fold it into the server's | Not built. A write's p99 is still 130 to 216 on these machines |
@@ -57,6 +57,21 @@ The seconds of 1,663 and 3,817 had no slow statement in the zones that stayed. I
 Of the sampled statements of 55 to 90 ms, 58% waited mostly for the clock. A server made 90 rounds a second, and a relay about as many, so their two pauses are about 10 ms of every query. That is the next thing to shorten: the two could share one rhythm.
 
 A voter sent each of its servers about 95 frames a second, which was four fifths of its replication's messages.
+
+## A range for each line, and passing clients on
+
+`veltra` with `--pool` on one machine of 32 cores, for 20 s with a jump every 7. Builds ran alternately, from `2a288592`. No servers keep copies there, and no query failed.
+
+| Nodes | Ranges | Seconds stolen in both sizes' runs | p99 in the worst 10 s | The worst second of a jump | Write p99 | Cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 24 | About 85 | 331; 4 | 17.5; 13.2 | 28; 29 | 41; 25 | 12.9; 11.2 |
+| 24 | **322, one for each line** | 183; 2 | 14.6; 9.4 | 17; 14 | 32; 27 | 12.7; 11.4 |
+| 200 | About 85 | 331; 4 | 528; 68 | 266; 91 | 360; 93 | 18.0; 19.0 |
+| 200 | **322** | 183; 2 | 167; 43 | 46; 69 | 151; 64 | 19.7; 18.7 |
+| 200, `--pass-clients` | About 80 | 0 | 9.0 | 9 | 24 | 9.2 |
+| 200, `--pass-clients` | **322** | 0 | 9.7 | 19 | 30 | 9.5 |
+
+Four times the ranges cost no CPU that shows, and halve a jump on 24 nodes. A cluster without cells is not cut so. `--pass-clients` still halves the cores of 200 nodes, so it stays.
 
 ## Wrong guesses
 

@@ -56,6 +56,9 @@ func (c *Cluster) PlanMerge(left, right Offer) (Step, bool) {
 	if !inLine && c.cells != nil && c.weight < crowdedReplicas*c.rangeWeight && min(left.Sensors, right.Sensors) > fewSensors {
 		return Step{}, false
 	}
+	if !inLine && c.cells != nil && sensors >= 2*ownRangeSensors*9/10 && max(left.Sensors, right.Sensors) >= ownRangeSensors {
+		return Step{}, false
+	}
 	small, large := left, right
 	if Weight(left.Sensors, left.Bytes) > Weight(right.Sensors, right.Bytes) {
 		small, large = right, left

@@ -234,7 +234,7 @@ func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 		rules = append(rules, p.moveForZones)
 	}
 	if c.Balancing {
-		rules = append(rules, p.splitForSize)
+		rules = append(rules, p.splitForSize, p.splitAtLines)
 	}
 	switch {
 	case !c.Balancing || !r.Settled || p.Held(now):

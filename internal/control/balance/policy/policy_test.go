@@ -171,3 +171,22 @@ func TestAWidelyFollowedRangeIsLedFromItsQuietestMachine(t *testing.T) {
 		t.Errorf("got %+v", step)
 	}
 }
+
+func TestALargeClusterGivesEachLargeLineARangeAndKeepsItSo(t *testing.T) {
+	r := &Range{Range: lineOn("a", "z", 1, 2, 3), Leader: 1, Sensors: 17_000, DeviceRuns: func() (runs []Run) {
+		for i, sensors := range []int64{7500, 7500, 1000, 1000} {
+			runs = append(runs, Run{keys.Device("p", string(rune('a'+i)), "d"), sensors})
+		}
+		return runs
+	}}
+	small, large, p := evenCluster(6, 1_200_000, 0), evenCluster(24, 1_200_000, 0), NewPlanner(0, rand.New(rand.NewPCG(1, 1)))
+	if step, ok := p.splitAtLines(time.Minute, r, small); ok {
+		t.Errorf("six nodes took the step %+v", step)
+	}
+	if step, _ := p.splitAtLines(time.Minute, r, large); !slices.Equal(step.Cuts, []keys.Key{keys.Prefix("p", "b").Start, keys.Prefix("p", "c").Start}) {
+		t.Errorf("24 nodes took the step %+v", step)
+	}
+	if step, ok := large.PlanMerge(Offer{Range: lineOn("a", "b", 1, 2, 3), Sensors: 7500}, Offer{Range: lineOn("b", "c", 1, 2, 3), Sensors: 7500}); ok {
+		t.Errorf("two such lines took the step %+v", step)
+	}
+}

@@ -16,6 +16,8 @@ const (
 	// Fewer ranges mean fewer Raft entries, and smaller ones even out better.
 	fewestMaxSensors = 10_000
 	mostMaxSensors   = 60_000
+	// In a cluster with cells, a line of ownRangeSensors has a range to itself, so that no hot spot has to wait for a split.
+	ownRangeSensors = 5000
 	// filledAfter is how long after the nodes' holdings last grew they set the limit.
 	filledAfter = 3 * time.Second
 	// maxBytes is above a large line's month of history.
@@ -84,6 +86,24 @@ func (p *Planner) splitForSize(now time.Duration, r *Range, c *Cluster) (Step, b
 		gathered += run.Sensors
 	}
 	return splitAt(r, cuts, fmt.Sprintf("size: %d sensors and %d MiB", r.Sensors, r.Bytes>>20))
+}
+
+// splitAtLines sets each large line apart, once the cluster's data has stopped growing.
+func (p *Planner) splitAtLines(now time.Duration, r *Range, c *Cluster) (Step, bool) {
+	if c.cells == nil || c.outage || r.Sensors < 2*ownRangeSensors || r.Span.Start < keys.FirstDevice || now-p.clusterGrowth.at < filledAfter {
+		return Step{}, false
+	}
+	runs, lineSensors := r.DeviceRuns(), map[keys.Span]int64{}
+	for _, run := range runs {
+		lineSensors[lineOf(run.Start)] += run.Sensors
+	}
+	var cuts []keys.Key
+	for i := 1; i < len(runs); i++ {
+		if before, line := lineOf(runs[i-1].Start), lineOf(runs[i].Start); before != line && max(lineSensors[before], lineSensors[line]) >= ownRangeSensors {
+			cuts = append(cuts, line.Start)
+		}
+	}
+	return splitAt(r, cuts, fmt.Sprintf("size: each line of %d sensors gets a range of its own", ownRangeSensors))
 }
 
 // splitForLoad parts a hot range's hot lines from the rest, so that only they need
