@@ -24,6 +24,8 @@ here are from the time of each decision. Packages have the names that they had t
 - [Closing without the disk](closing.md)
 - [What each beat costs](beat.md)
 - [Short beats](short-beats.md)
+- [Rounds and beats that follow the load](tempo.md)
+- [Thousands of ranges](many-ranges.md)
 - [Stragglers](stragglers.md)
 - [The replica host: one thread, and Raft used for as little as possible](replica-host.md)
 - [Failover by node pair](failover.md)
@@ -49,15 +51,16 @@ here are from the time of each decision. Packages have the names that they had t
 - [One deadline for a request](one-deadline.md)
 - [Telling a missing majority from busy nodes](missing-or-busy.md)
 - [Commits across ranges take the stamp of their decision](transactions.md)
-- [Why a larger cluster served less, and hubs](hubs.md)
+- [Why a larger cluster served less, and hubs](hubs.md) (replaced by servers)
 - [A jump of the hot spot, on small machines](jumps.md)
 - [One budget for retries, hedges and probes](repeat-budget.md)
-- [Standing copies, zones and a placement that rests](standing-copies.md)
+- [Standing copies, zones and a placement that rests](standing-copies.md) (the copies are now servers')
 - [Runs on many machines](many-machines.md)
 - [What a zone's loss cost 492 machines](zone-loss-traced.md)
 - [Trying an operator's work](review-operating.md)
 - [Packing data on a pool of nodes](placement.md)
 - [Hubs and copies on small machines](small-machines.md)
+- [Servers in place of hubs](servers.md)
 - [Hundreds of nodes on one machine](crowded-machines.md)
 - [Wake-ups: what many nodes on one machine pay for](wake-ups.md)
 
@@ -69,6 +72,8 @@ here are from the time of each decision. Packages have the names that they had t
 - [Costly queries, bursts and backlogs](sharing.md)
 - [A ration for costly queries](ration.md)
 - [A node past its peak](past-the-peak.md)
+- [Refusing only a lasting overload](lasting-overload.md)
+- [One allowance for work that can wait](allowance.md)
 - [The slowest percent of queries](the-last-percent.md)
 - [Other clients than the load generator](other-clients.md)
 - [As few threads as keep queues short](threads.md)
@@ -88,11 +93,13 @@ here are from the time of each decision. Packages have the names that they had t
 - [Repairing, evening out and giving up segments](segment-repair.md)
 - [Old history in a bucket](bucket.md)
 - [Cached rows, valid by device](row-cache.md)
+- [Rows that follow their changes](row-ledgers.md)
 - [Dashboards that look back an hour](long-windows.md)
 - [Backup: a short snapshot, then prefixes](backup.md)
 - [An index by time, made of pages that readers build](time-index.md)
 - [Windows of hours, from cold](cold-history.md)
 - [History that needs no warming](summaries.md)
+- [Reading history a run at a time](sheets.md)
 - [One warm copy of a line's history](one-warm-copy.md)
 - [Text readings](text-readings.md)
 - [Rejected readings in packs](rejected-readings.md)
@@ -128,9 +135,12 @@ here are from the time of each decision. Packages have the names that they had t
 - [A plant engineer's queries, and fleets of other shapes](plant-queries.md)
 - [Single readings, four at a time](raw-readings.md)
 - [A shorter path for local reads](local-reads.md)
+- [Short ways for small queries](small-queries.md)
 - [Statements wait in line](statements-in-line.md)
 - [Buckets when the clocks change](buckets.md)
 - [Changing what a function returns](revised-functions.md)
+- [Constraints and indexes](constraints-and-indexes.md)
+- [Feeds of changes, and alarms](changes.md)
 
 ## Input
 
