@@ -802,3 +802,19 @@ A model that wrote none of these changes read `45e26517` and `afe86b63` against 
 | The same, in every other scenario | Unchanged. Only `powerOff` records a reboot, and only `reboots`, which is new, calls it. The `mix` harness has its own judge, which this did not touch |
 | `recovery` `TestACopyThatMissedASplitBringsBackThePiecesThatAreGone` | Rightly tightened. It vouches only if node 1, just before its power cut, still sees a lost node in the meta range or among the keepers. **Still weaker than at `9f7c1dcd`**, which never vouched, and a stale view can excuse a needless wait |
 | `sim` `TestStarvedNodesAreNotTakenForAMissingMajority` | Rightly tightened. With starved voters or all nodes, the first seed must give a `53000`, as at `9f7c1dcd`. The counts add up, so that binds no later seed. **With starved hubs it is still weaker:** one seed of six is enough. `58000` is forbidden in all six |
+
+## Servers, admission, feeds and the tempo
+
+A model that wrote none of these changes read them against `23ab5073`.
+
+| Test | Verdict |
+| --- | --- |
+| `admission`'s tests of the line and of the write queue | Not the same limits, but each follows the new rule. The line may now wait 2 s under overload, and has new cases in which nothing may be refused |
+| `segment` `TestAReadTakesOnlyWhatItNeeds` | Looser in two cases and tighter in two. It is no fault test |
+| `sim` `TestASplitCostsAServerThatIsLoading…` | It had become weaker, since 9 of its 11 splits came after the load. Restored in `85bc255f` |
+| `sim` `TestServersKeepTheirShares…` | It proves nothing in a run where no node without voters is a server |
+| `durability`, with the tempo | As strict. Half of its runs still tick every replica |
+| The feeds' checks in `durability` and the mix | New, and too kind: they accepted a position's end without proof that a majority had rebooted |
+| `TestSuccessMeansKept` | Two rows had expected the bug |
+| `cli`'s paused proxy | Rightly changed. It could close a connection for an answer from before its pause |
+| The sweeps of an idle line | Right by its stated reason, and it still expects no bytes |

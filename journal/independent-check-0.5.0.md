@@ -1,6 +1,6 @@
 # The independent check for release 0.5.0
 
-A tester who wrote none of the store recorded clients' requests under faults, with [the checker](../checker/README.md), on eight cores and a real disk.
+A tester who wrote none of the store recorded clients' requests under faults, with [the checker](../docs/internals/harness.md), on eight cores and a real disk.
 `b7ec44c3` is release 0.4.0. The later commits of the first table have only some of the fixes for 0.5.0, so another such tester [repeated the check](#the-check-after-the-fixes).
 
 ## Every run that was begun

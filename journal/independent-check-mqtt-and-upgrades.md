@@ -1,6 +1,6 @@
 # The independent check with MQTT, upgrades and a cold bucket
 
-A model that wrote none of the store made these runs with [the checker](../checker/README.md), on eight cores and a real disk, after [the earlier ones](independent-check-power-and-floods.md).
+A model that wrote none of the store made these runs with [the checker](../docs/internals/harness.md), on eight cores and a real disk, after [the earlier ones](independent-check-power-and-floods.md).
 **None showed a lost write or a wrong answer of the unchanged program. One promise that had never been checked was broken.**
 
 ## Every run that was begun

@@ -1,6 +1,6 @@
 # The independent check with power cuts, buckets and floods
 
-A tester who wrote none of the store made these runs with [the checker](../checker/README.md), on eight cores and a real disk, after [the earlier ones](independent-check.md).
+A tester who wrote none of the store made these runs with [the checker](../docs/internals/harness.md), on eight cores and a real disk, after [the earlier ones](independent-check.md).
 **None showed a lost write or a wrong answer of the unchanged program. Two promises that had never been checked were broken.**
 
 ## Every run that was begun

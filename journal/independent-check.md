@@ -116,7 +116,7 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 
 ## The check from `26939c73` on
 
-A tester who wrote none of the store made these standard runs of [the checker](../checker/README.md), unchanged, on eight cores and a real disk. Every run that was begun is listed. The last two had fewer cores than the checker asks for, and no time was left for a second `first`.
+A tester who wrote none of the store made these standard runs of [the checker](../docs/internals/harness.md), unchanged, on eight cores and a real disk. Every run that was begun is listed. The last two had fewer cores than the checker asks for, and no time was left for a second `first`.
 
 | Commit | Seed | Run | Result |
 | --- | --- | --- | --- |
@@ -140,7 +140,7 @@ That fix has a cost, which the promise allows to a long scan. Two listings that 
 
 ## The check at `c1e8650d`
 
-A tester who wrote none of the store made these runs with [the checker](../checker/README.md), on eight cores and a real disk, after [those for release 0.5.0](independent-check-0.5.0.md).
+A tester who wrote none of the store made these runs with [the checker](../docs/internals/harness.md), on eight cores and a real disk, after [those for release 0.5.0](independent-check-0.5.0.md).
 Every run that was begun is listed. **None showed a lost write or a wrong answer of the unchanged program. Six failed.**
 
 | Seed | Run | Result |
