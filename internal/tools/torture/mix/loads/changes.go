@@ -24,12 +24,17 @@ type replay struct {
 
 	mu       sync.Mutex
 	position string
-	rows     map[string]int
-	sum      float64
+	// askedAt is when the call that gave the position began.
+	askedAt history.Instant
+	rows    map[string]int
+	sum     float64
 }
 
 // inTable stands for the position of the table's own rows.
 const inTable = "table"
+
+// inDoubt is in the one error that may end a position, and only if that is older than the end of a fault in which most machines could forget.
+const inDoubt = "the position may have missed a change"
 
 func (p *replay) next(ctx context.Context, r *traffic.Run, n *traffic.Node, wait string) error {
 	p.mu.Lock()
@@ -45,15 +50,17 @@ func (p *replay) next(ctx context.Context, r *traffic.Run, n *traffic.Node, wait
 	if p.ofReadings {
 		content = "concat(device, '/', sensor, '/', extract(epoch FROM ts)), coalesce(value, 0)"
 	}
+	began := r.Now()
 	res, err := r.SQL(ctx, "changes", n, "SELECT position, diff, %s FROM shoal.changes('%s', after => %s, wait => '%s'%s) UNION ALL SELECT '%s', 1, %[1]s FROM %[2]s%[7]s",
 		content, p.table, after, wait, plant, inTable, where)
-	if history.Code(err) == "72000" && strings.Contains(err.Error(), "restarted") {
+	if history.Code(err) == "72000" && strings.Contains(err.Error(), inDoubt) && p.askedAt < history.Instant(r.ForgetfulUntil.Load()) {
 		r.Count("changes started again after restarts")
 		p.position, p.rows, p.sum = "", nil, 0
 	} else if history.Code(err) == "72000" {
 		r.Violate("feed-ended", "%s after %s, on node %d: %v", p.table, after, n.ID, err)
 	} else if err == nil {
 		r.Count("changes replayed")
+		p.askedAt = began
 		p.judge(&r.History, fmt.Sprintf("%s%s after %s, on node %d at %v", p.table, plant, after, n.ID, r.Now()), res.Rows)
 	}
 	return err

@@ -3,6 +3,7 @@ package loads
 import (
 	"testing"
 
+	"shoal/internal/tools/torture/mix/history"
 	"shoal/internal/tools/torture/mix/mixtest"
 )
 
@@ -25,6 +26,24 @@ func TestAFeedThatDiffersFromItsTableIsCaught(t *testing.T) {
 		s := mixtest.NewStandIn(t)
 		s.On("shoal.changes", append([]string{start}, c.replies...)...)
 		s.Steps(newChanges(s.Run), 1, 1+len(c.replies))
+		mixtest.Expect(&s.History, t, name, c.want)
+	}
+}
+
+func TestAPositionMayEndOnlyByTheRebootsThatCanPutItInDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		forgetfulUntil history.Instant
+		message, want  string
+	}{
+		"during reboots":        {history.Never, inDoubt, ""},
+		"with no reboots":       {0, inDoubt, "feed-ended"},
+		"given after they end":  {1, inDoubt, "feed-ended"},
+		"for some other reason": {history.Never, "the snapshot was lost when most of a range's nodes restarted", "feed-ended"},
+	} {
+		s := mixtest.NewStandIn(t)
+		s.ForgetfulUntil.Store(int64(c.forgetfulUntil))
+		s.On("shoal.changes", "p1 0 / 0", "!72000 "+c.message)
+		s.Steps(newChanges(s.Run), 1, 2)
 		mixtest.Expect(&s.History, t, name, c.want)
 	}
 }

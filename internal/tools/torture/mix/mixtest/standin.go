@@ -29,7 +29,7 @@ type StandIn struct {
 	statuses []int
 }
 
-// On queues replies for the statements that contain a text, and the last stays. A reply is rows, or "!" and a SQLSTATE.
+// On queues replies for the statements that contain a text, and the last stays. A reply is rows, or "!", a SQLSTATE and perhaps a message.
 // Other statements succeed with no rows.
 func (s *StandIn) On(text string, replies ...string) {
 	s.mu.Lock()
@@ -108,7 +108,8 @@ func (s *StandIn) reply(wire *pgproto3.Backend, sql string) {
 		}
 	}
 	if state, fails := strings.CutPrefix(reply, "!"); fails {
-		wire.Send(&pgproto3.ErrorResponse{Severity: "ERROR", Code: state})
+		state, message, _ := strings.Cut(state, " ")
+		wire.Send(&pgproto3.ErrorResponse{Severity: "ERROR", Code: state, Message: message})
 		return
 	}
 	var rows [][]string

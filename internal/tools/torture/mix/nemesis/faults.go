@@ -76,7 +76,8 @@ func (m *nemesis) Inject(ctx context.Context, kinds []string, until history.Inst
 			f.Skipped = m.strike(ctx, f)
 		}
 		err := traffic.Retry(ctx, func() error { return m.Healthy(ctx, before) })
-		if f.End = m.Now(); err != nil && ctx.Err() == nil {
+		f.End = m.Now()
+		if m.ForgetfulUntil.CompareAndSwap(int64(history.Never), int64(f.End)); err != nil && ctx.Err() == nil {
 			m.Violate("recovery", "%v after %s: %v", traffic.Patience, f.Kind, err)
 			m.KeepEvidence(ctx)
 			return

@@ -26,6 +26,9 @@ func (m *nemesis) reboot(ctx context.Context, f *history.Fault, length time.Dura
 }
 
 func (m *nemesis) rebootWith(f *history.Fault, whileDown func() error, victims ...*traffic.Node) error {
+	if len(victims) > 1 || f.Kind != "reboot" && f.Kind != "powercut" {
+		m.ForgetfulUntil.Store(int64(history.Never))
+	}
 	for _, n := range victims {
 		n.FindMemory()
 	}

@@ -50,6 +50,7 @@ type Run struct {
 	stalled             atomic.Int64 // when this program last overslept by 100 ms
 	Stopped             atomic.Bool  // the clients should finish
 	StopTime            atomic.Int64
+	ForgetfulUntil      atomic.Int64 // the end of the last fault that rebooted a machine beside another's trouble, or history.Never while it lasts
 	BackingUp           sync.RWMutex // a correction, or dropping a table of readings, would fail a backup, as documented
 }
 
