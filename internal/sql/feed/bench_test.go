@@ -55,15 +55,24 @@ func (c *cluster) run(connection *pgx.Conn, statement string, args ...any) {
 }
 
 // follow passes on the column n of each row that comes, until stop is called. It returns once it has a position.
-func (c *cluster) follow(table string, came func(n int)) (stop func()) {
+// A row has not come if it replaces, in one commit, one that differs only in detail. One that is told again has.
+func (c *cluster) follow(table, detail string, came func(n int)) (stop func()) {
 	ctx, cancel := context.WithCancel(c.Context())
-	connection, query := c.connect(), "SELECT position, diff, coalesce(n, 0)::int FROM shoal.changes('"+table+"', after => $1, wait => '5s')"
+	connection, query := c.connect(), "SELECT position, diff, coalesce(n, 0)::int, coalesce("+detail+", 0) FROM shoal.changes('"+table+"', after => $1, wait => '5s')"
 	var position *string
 	call := func(came func(int)) error {
-		var diff, n int
+		type revision struct {
+			position string
+			n        int
+		}
+		var diff, n, detail int
+		went := map[revision]int{}
 		rows, _ := connection.Query(ctx, query, position)
-		_, err := pgx.ForEachRow(rows, []any{&position, &diff, &n}, func() error {
-			if diff > 0 {
+		_, err := pgx.ForEachRow(rows, []any{&position, &diff, &n, &detail}, func() error {
+			at := revision{*position, n}
+			if before, replaces := went[at]; diff < 0 {
+				went[at] = detail
+			} else if delete(went, at); diff > 0 && (!replaces || before == detail) {
 				came(n)
 			}
 			return nil
@@ -127,7 +136,7 @@ func BenchmarkWaitingReaders(b *testing.B) {
 	writer := c.connect()
 	c.run(writer, "DROP TABLE IF EXISTS followed; CREATE TABLE followed (LIKE equipment INCLUDING ALL, n int) WITH (changes = '1 hour')")
 	for range *readers {
-		defer c.follow("followed", a.note)()
+		defer c.follow("followed", "0", a.note)()
 	}
 	for n := 0; b.Loop(); n++ {
 		time.Sleep(200*time.Millisecond + rand.N(100*time.Millisecond))
@@ -147,11 +156,10 @@ func BenchmarkAlarms(b *testing.B) {
 	sensor := fmt.Sprint("probe", time.Now().Unix())
 	c.run(writer, `INSERT INTO rules SELECT plant, line, device, $1, 1e6 FROM rules ORDER BY random() LIMIT 20`, sensor)
 	c.run(writer, `CREATE MATERIALIZED VIEW alarms WITH (refresh = '250ms') AS
-		SELECT plant, line, device, sensor, model, max(value) - most - 1 AS n
+		SELECT plant, line, device, sensor, model, max(value) - most - 1 AS n, (SELECT count(*) FROM work_orders w WHERE (w.plant, w.line, w.device) = (r.plant, r.line, r.device) AND status = 'open') AS orders
 		FROM rules r JOIN equipment USING (plant, line, device) JOIN readings USING (plant, line, device, sensor)
-		WHERE ts > now() - interval '5 minutes' AND NOT EXISTS (SELECT FROM work_orders w WHERE (w.plant, w.line, w.device) = (r.plant, r.line, r.device) AND status = 'shelved')
-		GROUP BY plant, line, device, sensor, model, most HAVING max(value) > most`)
-	defer c.follow("alarms", a.note)()
+		WHERE ts > now() - interval '5 minutes' GROUP BY plant, line, device, sensor, model, most HAVING max(value) > most`)
+	defer c.follow("alarms", "orders", a.note)()
 	for n := 0; b.Loop(); n++ {
 		time.Sleep(200*time.Millisecond + rand.N(100*time.Millisecond))
 		c.run(writer, "INSERT INTO readings SELECT plant, line, device, sensor, now(), most + 1 + $2::int FROM rules WHERE sensor = $1 ORDER BY 1, 2, 3 OFFSET $2 % 20 LIMIT 1", sensor, n)
