@@ -126,6 +126,23 @@ func TestAFeedGivesThePresentRowsAndThenEachCommit(t *testing.T) {
 	same(t, "1|p3|l|d|5|7", f.next())
 }
 
+func TestAnUpdateThatShowsNoDifferenceIsNoChangeWhateverColumnsCameOrWent(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must(ordersWithFeed)
+	f := follow(t, s, "orders", "")
+	s.Must("ALTER TABLE orders ADD COLUMN cost float8 DEFAULT 0")
+	s.Must("UPDATE orders SET status = status")
+	same(t, "", f.next())
+
+	s.Must("UPDATE orders SET status = 'done'")
+	s.Must("ALTER TABLE orders DROP COLUMN status")
+	same(t, "", f.next())
+
+	f = follow(t, s, "orders", "")
+	s.Must("UPDATE orders SET cost = '-0' WHERE id = 1")
+	same(t, "-1|p1|l|d|1|0\n1|p1|l|d|1|-0", f.next())
+}
+
 func TestAReplayedFeedEqualsItsTable(t *testing.T) {
 	for _, definition := range []string{"PRIMARY KEY (plant, line, device, id)", "PRIMARY KEY (id, device, plant)", "note text"} {
 		c, random := sqltest.New(t), rand.New(rand.NewPCG(1, 2))
@@ -338,6 +355,22 @@ func TestExpiredChangesAreRefusedAndFreedButAnOlderSnapshotKeepsThem(t *testing.
 	result, err := old.try()
 	noError(t, err)
 	same(t, 1, len(result.Rows))
+}
+
+func TestTheChangesOfAFeedThatIsTurnedOffAreFreedInTheNextRound(t *testing.T) {
+	c := sqltest.New(t)
+	s, expirer := c.Session(t), feed.Expirer{Reader: c, Writer: c, Schema: c}
+	s.Must(ordersWithFeed)
+	table, old := c.Catalog().Tables["orders"], follow(t, s, "orders", "")
+	logs := []feed.Log{{Table: table.ID, Span: keys.Prefix()}}
+	s.Must("DELETE FROM orders")
+	noError(t, expirer.Free(t.Context(), logs))
+	s.Must("ALTER TABLE orders RESET (changes)")
+	noError(t, expirer.Free(t.Context(), logs))
+
+	// With the feed as it was, what is left of the log shows.
+	noError(t, c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error { c.Tables["orders"].Feed = table.Feed; return nil }))
+	same(t, "", old.next())
 }
 
 // pipe takes a COPY's output as it is flushed.

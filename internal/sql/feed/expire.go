@@ -44,6 +44,8 @@ type Log struct {
 type progress struct {
 	through topology.Stamp
 	since   time.Time
+	// emptied says that the feed was off, and all of the log has been freed.
+	emptied bool
 }
 
 // Advance commits which changes have expired. Any node may.
@@ -72,7 +74,9 @@ func (e *Expirer) Free(ctx context.Context, logs []Log) (err error) {
 			p.since = time.Now()
 		}
 		c := e.Schema.Catalog()
-		if table := c.TableByID(log.Table); table != nil && (c.FeedExpiries[log.Table].Freed > p.through || !table.Feed.IsOn() && (!known || log.Logging)) {
+		table := c.TableByID(log.Table)
+		isOff := table != nil && !table.Feed.IsOn()
+		if p.emptied = p.emptied && isOff; c.FeedExpiries[log.Table].Freed > p.through || isOff && !p.emptied {
 			if failure := e.free(ctx, log, &p); failure != nil {
 				err = errors.Join(err, failure)
 				continue
@@ -114,6 +118,7 @@ func (e *Expirer) free(ctx context.Context, log Log, p *progress) error {
 			}
 		}
 		if p.through = max(p.through, page.End.Stamp); p.through >= freed {
+			p.emptied = !table.Feed.IsOn()
 			return nil
 		}
 	}

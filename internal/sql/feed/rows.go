@@ -2,7 +2,9 @@ package feed
 
 import (
 	"math"
+	"slices"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/changelog"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -35,16 +37,18 @@ func (f Feed) Rows(p Page, emit func([][]types.Value) error) error {
 	if f.Table.Kind == catalog.SeriesTable {
 		w.cutoff = p.Snapshot.Cutoff(f.Table.ID)
 	}
+	var shown []scan.Change
 	for rest := p; len(rest.Changes) > 0; {
 		stamp := rest.Changes[0].Stamp
 		count := rest.countUpTo(stamp)
 		w.position, w.wrote = types.NewText(f.Format(Position{stamp, p.End.ReadAt})), false
-		for _, c := range rest.Changes[:count] {
+		shown = slices.DeleteFunc(append(shown[:0], rest.Changes[:count]...), w.showsNoDifference)
+		for _, c := range shown {
 			if err := w.add(-1, c.Old); err != nil {
 				return err
 			}
 		}
-		for _, c := range rest.Changes[:count] {
+		for _, c := range shown {
 			if err := w.add(+1, c.New); err != nil {
 				return err
 			}
@@ -92,6 +96,25 @@ func (w *rowWriter) flush() error {
 		return nil
 	}
 	return w.emit(w.rows)
+}
+
+// showsNoDifference reports whether a change is an update that leaves the table's present columns as they were.
+// Its rows can still be stored differently, if a column has been added or dropped.
+func (w *rowWriter) showsNoDifference(c scan.Change) bool {
+	if len(c.Old) == 0 || len(c.New) == 0 {
+		return false
+	}
+	old, next := wire.NewReader(c.Old), wire.NewReader(c.New)
+	w.stored = types.ReadRow(&old, w.stored[:0])
+	width := len(w.stored)
+	w.stored = types.ReadRow(&next, w.stored)
+	before, after := w.Table.Widen(w.stored[:width]), w.Table.Widen(w.stored[width:])
+	for i := range w.Table.Columns {
+		if !w.Table.Columns[i].Hidden && before[i] != after[i] {
+			return false
+		}
+	}
+	return old.Err() == nil && next.Err() == nil
 }
 
 // add writes one side of a change.
