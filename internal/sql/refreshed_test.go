@@ -13,6 +13,7 @@ import (
 
 	"shoal/internal/sql/refresh"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/version"
 )
 
@@ -87,6 +88,19 @@ func TestARefreshThatAnotherHasOvertakenSavesNothing(t *testing.T) {
 	same(t, "1|b|p1|l|t", f.next())
 }
 
+func TestARefreshThatAnotherKeepsWaitingTriesAgain(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must(hotView)
+	report(s, "p1", "a", "90")
+	c.BeforeWrite = func() error {
+		c.BeforeWrite = nil
+		return sqlstate.Errorf(sqlstate.Conflict, "gave up waiting for other transactions that change the same rows")
+	}
+	s.Must("REFRESH MATERIALIZED VIEW hot")
+	expect(t, s, "SELECT device, error FROM hot, shoal.refreshed_views", "a|NULL")
+}
+
 func TestAScheduleFillsAViewAndKeepsItUpToDate(t *testing.T) {
 	c := sqltest.New(t)
 	s := c.Session(t)
@@ -128,6 +142,8 @@ func TestWhoeverIsLimitedNeedsAGrantForARefreshedViewAndSeesTheirPlants(t *testi
 		_, err := ann.Run(statement)
 		expectCode(t, err, pgerrcode.InsufficientPrivilege)
 	}
+	_, err := ann.Run("TABLE hot")
+	expectMessage(t, err, "would show them its rows of their plants", "a view with a device key")
 	expect(t, ann, "SELECT has_table_privilege('hot', 'SELECT')", "f")
 	s.Must("GRANT SELECT ON hot TO ann")
 	expect(t, ann, "SELECT device FROM hot", "b")

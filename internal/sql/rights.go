@@ -107,8 +107,12 @@ func (r rights) allow(user string, needed catalog.Role) error {
 func (r rights) allowReads(reads []catalog.SmallRead) error {
 	for i := 0; i < len(reads) && r.plants != nil; i++ {
 		if read := reads[i]; !r.in.Grants(read, r.who) {
-			err := sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied for table %s: it has no device key, and %q is limited to some plants", read.Table.Name, r.who.Name)
-			err.Hint = fmt.Sprintf("GRANT SELECT ON %s TO %s would show them all its rows.", pgcatalog.QuoteIdentifier(read.Table.Name), pgcatalog.QuoteIdentifier(r.who.Name))
+			why, shown := "it has no device key", "all its rows"
+			if read.Table.Kind != catalog.GlobalTable {
+				why, shown = "it is refreshed from every plant", "its rows of their plants"
+			}
+			err := sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied for table %s: %s, and %q is limited to some plants", read.Table.Name, why, r.who.Name)
+			err.Hint = fmt.Sprintf("GRANT SELECT ON %s TO %s would show them %s.", pgcatalog.QuoteIdentifier(read.Table.Name), pgcatalog.QuoteIdentifier(r.who.Name), shown)
 			return err
 		}
 	}

@@ -74,10 +74,10 @@ func (r *Refresher) Now(ctx context.Context, view catalog.TableID) error {
 	return err
 }
 
-// isOvertaken reports whether a refresh has given way to another.
+// isOvertaken reports whether a refresh has given way to another, which has committed or is taking long to.
 func isOvertaken(err error) bool {
 	_, conflicts := errors.AsType[*backend.ConflictError](err)
-	return conflicts
+	return conflicts || sqlstate.Is(err, sqlstate.Conflict)
 }
 
 // State returns what a snapshot has of a view's last refresh.
