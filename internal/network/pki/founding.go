@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // CheckFounding returns nil if the folder may found a cluster, which it may once. Two
@@ -29,6 +31,12 @@ func (k *Keys) CheckOriginal() error {
 		return fmt.Errorf("%s is not the folder that `shoal init` made", k.dir)
 	}
 	return nil
+}
+
+// IsReadOnly reports whether the folder cannot record a claim.
+func (k *Keys) IsReadOnly() bool {
+	err := unix.Access(k.dir, unix.W_OK)
+	return errors.Is(err, unix.EROFS) || errors.Is(err, fs.ErrPermission)
 }
 
 // ClaimFounding uses up the folder's right to found a cluster, on the node at address.

@@ -96,9 +96,7 @@ func NewServer(config Config) *Server {
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /ping", servePing)
-	mux.HandleFunc("GET /health", func(w http.ResponseWriter, _ *http.Request) {
-		writeJSON(w, http.StatusOK, map[string]string{"name": "shoal", "status": "pass"})
-	})
+	mux.HandleFunc("GET /health", serveHealth)
 	mux.HandleFunc("GET /ready", a.serveReady)
 	mux.Handle("POST /refused", a.require(catalog.IngestRole, a.serveRefused))
 	mux.Handle("GET /destination", a.require(catalog.IngestRole, a.serveDestination))

@@ -21,7 +21,10 @@ import (
 
 const (
 	// foundingName is the TLS server name by which Found tells a waiting node that it is no peer.
-	foundingName    = "found.shoal"
+	// It is also the protocol in which Found gives its order.
+	foundingName = "found.shoal"
+	// seedsProtocol has a waiting node send its Join addresses instead.
+	seedsProtocol   = "seeds.found.shoal"
 	foundingTimeout = 10 * time.Second
 )
 
@@ -34,33 +37,6 @@ func newFirstAdmin(admin pki.Credentials) firstAdmin {
 	return firstAdmin{admin.User, auth.NewVerifier(admin.Password), auth.HashToken(admin.Token)}
 }
 
-// Found has the node at a peer address, which must be waiting to join, found the cluster
-// that the keys are for. The keys allow that once.
-func Found(ctx context.Context, keys *pki.Keys, address string) error {
-	if err := keys.CheckFounding(); err != nil {
-		return err
-	}
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: foundingTimeout}, Config: keys.PeerTLS()}
-	dialer.Config.ServerName, dialer.Config.NextProtos = foundingName, []string{foundingName}
-	connection, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return fmt.Errorf("no node with these keys is waiting at %s; start it with --join and an empty data folder, and name its --peer port: %w", address, err)
-	}
-	defer connection.Close()
-	if connection.(*tls.Conn).ConnectionState().NegotiatedProtocol != foundingName {
-		return fmt.Errorf("the node at %s is in a cluster already, or that is not its --peer port", address)
-	}
-	if err := keys.ClaimFounding(address); err != nil {
-		return err
-	}
-	var founded bool
-	err = errors.Join(connection.SetDeadline(time.Now().Add(foundingTimeout)), json.NewEncoder(connection).Encode(newFirstAdmin(keys.Admin)))
-	if err = cmp.Or(err, json.NewDecoder(connection).Decode(&founded)); err != nil {
-		return fmt.Errorf("the node at %s may or may not have founded the cluster; its log says which: %w", address, err)
-	}
-	return nil
-}
-
 // foundingOrder is a call of Found, which waits for an answer on connection.
 type foundingOrder struct {
 	admin      firstAdmin
@@ -71,15 +47,22 @@ type foundingOrder struct {
 // refused at their first message.
 func (n *Node) readFoundingOrder(connection net.Conn) (foundingOrder, error) {
 	config := n.keys.PeerTLS()
-	config.NextProtos = []string{foundingName}
+	config.NextProtos = []string{seedsProtocol, foundingName}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if hello.ServerName != foundingName {
 			return nil, errors.New("this node is in no cluster yet")
 		}
 		return nil, nil
 	}
-	order := foundingOrder{connection: tls.Server(connection, config)}
-	err := cmp.Or(connection.SetDeadline(time.Now().Add(foundingTimeout)), json.NewDecoder(order.connection).Decode(&order.admin))
+	secured := tls.Server(connection, config)
+	if err := cmp.Or(connection.SetDeadline(time.Now().Add(foundingTimeout)), secured.Handshake()); err != nil {
+		return foundingOrder{}, err
+	}
+	if secured.ConnectionState().NegotiatedProtocol == seedsProtocol {
+		return foundingOrder{}, cmp.Or(json.NewEncoder(secured).Encode(n.config.Join), errors.New("the caller only asked for the seeds"))
+	}
+	order := foundingOrder{connection: secured}
+	err := json.NewDecoder(secured).Decode(&order.admin)
 	return order, err
 }
 

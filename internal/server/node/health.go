@@ -2,13 +2,16 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/replication/replica"
+	"shoal/internal/server/httpapi"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
 )
@@ -21,6 +24,14 @@ const (
 	// certificateNotice is how long before a certificate expires the log warns of it.
 	certificateNotice = 30 * 24 * time.Hour
 )
+
+// answerProbe takes the HTTP port's connections while the node joins or replays its log, which may take any time.
+func (n *Node) answerProbe(connection net.Conn) {
+	if config := n.httpPort.secured(n.config.TLS, n.keys.ServerTLS()); config != nil {
+		connection = tls.Server(connection, config)
+	}
+	httpapi.AnswerProbe(connection)
+}
 
 // Ready returns nil if the node can take a snapshot, is doing its share of the clock's
 // work, has every replica that the ranges count on it or its zone for, with its history, and holds no range that lacks a majority.

@@ -49,6 +49,7 @@ func (n *Node) start(ctx context.Context) error {
 	if err := n.folder.probe(startProbeBytes); err != nil {
 		return err
 	}
+	n.httpPort.answerEarly(n.answerProbe)
 	isNew, err := n.establish(ctx)
 	if err != nil {
 		return err

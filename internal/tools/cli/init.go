@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -69,7 +70,8 @@ func newFoundCommand() *cobra.Command {
 		Use:   "found --keys DIR --peer ADDRESS",
 		Short: "Turn nodes that wait to join into a new cluster",
 		Long: `Has one node found a new cluster. Name one that is in the other nodes' --join.
-It needs admin.json, and a keys folder allows it once.`,
+It needs admin.json. If the cluster exists already, it succeeds and changes nothing.
+With a read-only keys folder, every node in that node's --join must be waiting.`,
 		Example: `  shoal found --keys ./keys --peer db1.example:7402`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -77,10 +79,14 @@ It needs admin.json, and a keys folder allows it once.`,
 			if err != nil {
 				return err
 			}
-			if err := node.Found(command.Context(), keys, address); err != nil {
+			switch err := node.Found(command.Context(), keys, address); {
+			case errors.Is(err, node.ErrFounded):
+				fmt.Fprintln(command.OutOrStdout(), "The cluster has already been founded, so nothing was changed.")
+			case err != nil:
 				return err
+			default:
+				fmt.Fprintln(command.OutOrStdout(), "The cluster is founded. The waiting nodes join it within seconds.")
 			}
-			fmt.Fprintf(command.OutOrStdout(), "The node at %s has founded the cluster. The others join it within seconds.\n", address)
 			return nil
 		},
 	}
