@@ -172,7 +172,7 @@ func (c *closer) tick() {
 	switch {
 	case r.leading != nil:
 		c.reviewLead()
-	case stalled || c.demand.Reads > 0 && h.now >= c.reportedAt+reportInterval:
+	case stalled && r.isOverdue(c.reportedAt) || c.demand.Reads > 0 && h.now >= c.reportedAt+reportInterval:
 		c.reportDemand()
 	}
 }

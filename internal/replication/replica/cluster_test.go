@@ -66,6 +66,8 @@ type testNode struct {
 	diskDelay, networkDelay, computeDelay time.Duration
 	pausedUntil, missedTime               time.Duration
 	trustFiles                            bool
+	// messageCost is how long each message that arrives keeps the node from its next step.
+	messageCost time.Duration
 	// anchorDisk, unless it is nil, holds the node's anchor, and is no part of its images.
 	anchorDisk *vfs.MemFS
 	verdicts   []Epoch
@@ -205,8 +207,15 @@ func (p *process) send(to topology.NodeID, frame []byte, link *thinLink) {
 		c.after(delay, func() {
 			if host := c.node(to).host; host != nil {
 				host.Receive(from, frame)
+				c.charge(c.node(to), len(messages))
 			}
 		})
+	}
+}
+
+func (c *cluster) charge(n *testNode, messages int) {
+	if n.messageCost > 0 {
+		n.process.Post(func() { n.pausedUntil = c.now + time.Duration(messages)*n.messageCost })
 	}
 }
 

@@ -32,6 +32,8 @@ type elector struct {
 	// campaignedAt is the last attempt to be elected, and campaignAt the next.
 	campaignedAt, campaignAt time.Duration
 	campaigns                int
+	// openUntil is how long a campaign keeps its place with the electionPacer, at most.
+	openUntil time.Duration
 	// ledAt is when the last new leader became known.
 	ledAt time.Duration
 	// deposedUntil is deposedFor after the replica last lost its leadership unasked.
@@ -115,7 +117,7 @@ func (e *elector) awaitLeader() {
 		h.tickQuickly()
 		return
 	}
-	e.campaignAt += electionTime + 2*h.liveness.lag.current + e.turn()
+	e.campaignAt += electionTime + e.settlingTime() + e.turn()
 }
 
 // dropLeader gives up on a follower's leader, and campaigns if it is first in turn.
@@ -131,7 +133,7 @@ func (e *elector) dropLeader() {
 	r.announce()
 	h.tickQuickly()
 	e.campaigns, e.campaignAt = 0, h.now+e.turn()
-	if e.campaignAt == h.now {
+	if e.campaignAt == h.now && h.pacer.admitCampaign(r) {
 		e.campaign()
 	}
 }
@@ -150,7 +152,7 @@ func (e *elector) hasten() {
 		return
 	}
 	p, quickDisk := h.liveness.peer(r.leader), max(h.disk.writeTime.high(), h.disk.syncingFor(h.now)) < tickInterval/2
-	if quickDisk && p.timeout < minSilenceTimeout*9/8 && h.liveness.silence(p)-h.beat.stalledNow() > hastySilence {
+	if quickDisk && p.timeout < minSilenceTimeout*9/8 && h.liveness.silence(p)-h.beat.stalledNow() > hastySilence && h.pacer.admitReplacement(r) {
 		e.campaign()
 	}
 }
@@ -158,7 +160,12 @@ func (e *elector) hasten() {
 // yield lets an election that is under way finish.
 func (e *elector) yield() {
 	h := e.replica.host
-	e.campaignAt = max(e.campaignAt, h.now+electionTime/2+2*h.liveness.lag.current+h.jitter(turnInterval))
+	e.campaignAt = max(e.campaignAt, h.now+electionTime/2+e.settlingTime()+h.jitter(turnInterval))
+}
+
+// settlingTime is what slow disks, links and queues add to an election.
+func (e *elector) settlingTime() time.Duration {
+	return max(2*e.replica.host.liveness.lag.current, electionTrips*e.replica.answerTime())
 }
 
 func (h *Host) jitter(limit time.Duration) time.Duration {
@@ -168,7 +175,7 @@ func (h *Host) jitter(limit time.Duration) time.Duration {
 func (e *elector) campaign() {
 	r, h := e.replica, e.replica.host
 	delay := min(turnInterval<<min(e.campaigns, 8), maxCampaignDelay)
-	e.campaignAt = h.now + delay/2 + h.jitter(delay)
+	e.campaignAt = h.now + max(delay/2, 2*r.answerTime()) + h.jitter(delay)
 	e.campaigns, e.campaignedAt = e.campaigns+1, h.now
 	if r.role().Votes() && r.maySupport(r.log.end()) {
 		e.votes = slices.DeleteFunc(e.votes, func(v vote) bool { return v.GetType() == raftpb.MsgPreVoteResp })
@@ -249,7 +256,7 @@ func (e *elector) tick() {
 			r.watchFor(r.leader)
 		}
 		if h.liveness.live(r.leader) {
-			if active && h.now >= e.campaignAt && (e.leaderIsFar() || e.leaderStraggles()) {
+			if active && h.now >= e.campaignAt && (e.leaderIsFar() || e.leaderStraggles()) && h.pacer.admitReplacement(r) {
 				e.campaign()
 			} else if h.now >= e.auditAt {
 				e.auditAt = h.now + auditInterval
@@ -267,7 +274,7 @@ func (e *elector) tick() {
 			e.countedBy = h.now + min(h.now-e.votedAt, electionTime)
 			r.tell(favoured, message{kind: kindSyncingVote, term: r.log.term})
 		}
-	} else if h.now >= e.campaignAt {
+	} else if h.now >= e.campaignAt && h.pacer.admitCampaign(r) {
 		// Raft does not campaign while a change of members is committed and not applied.
 		if r.raft.BasicStatus().RaftState != raft.StateFollower || r.forgetUnreleased() {
 			e.campaign()
@@ -324,6 +331,8 @@ func (h *Host) peerReturned(node topology.NodeID) {
 		case r.leading != nil:
 			r.heartbeat()
 		case r.leader == 0:
+			// If the alarm was false, the node still leads.
+			r.probe(node)
 			r.election.awaitLeader()
 		default:
 			// The leader may have changed while the two were apart.

@@ -66,6 +66,7 @@ type Host struct {
 	frames    framer
 	identity  diskIdentity
 	liveness  liveness
+	pacer     electionPacer
 	sender    snapshotSender
 	receiver  snapshotReceiver
 	leftovers leftovers
@@ -449,6 +450,7 @@ func (h *Host) tick(stalled time.Duration) {
 	}
 	h.liveness.tickLag(h.disk.syncingFor(h.now))
 	h.liveness.tick(stalled, !h.identity.verified)
+	h.pacer.tick(h.now)
 	h.ticks++
 	restTicks := h.restTicks()
 	// A dirty replica is not saved, and a tick makes the leader of every busy range dirty.

@@ -138,13 +138,18 @@ func (l *liveness) isFar(r *replica, node topology.NodeID) bool {
 
 // majorityRoundTrip returns the time in which a majority of the voters nearly always answers.
 func (r *replica) majorityRoundTrip() time.Duration {
+	return r.quickestMajority(maxSilenceTimeout, func(p *peer) time.Duration { return p.usualTrip.high() })
+}
+
+// quickestMajority returns the least time that a majority of the voters take at most, or else the longest.
+func (r *replica) quickestMajority(longest time.Duration, takes func(*peer) time.Duration) time.Duration {
 	roundTrip := func(m *member) time.Duration {
 		if m.ID == r.self {
 			return 0
 		}
-		return r.host.liveness.peer(m.Node).usualTrip.high()
+		return takes(r.host.liveness.peer(m.Node))
 	}
-	least := maxSilenceTimeout
+	least := longest
 	for i := range r.state.members {
 		if limit := roundTrip(&r.state.members[i]); limit < least && r.state.members.majority(func(m *member) bool { return roundTrip(m) <= limit }) {
 			least = limit

@@ -242,7 +242,9 @@ func (r *replica) tickLeader() {
 		}
 	}
 	if l.opening != nil {
-		r.askMemories()
+		if r.activate(); r.isOverdue(l.opening.askedAt) {
+			r.askMemories()
+		}
 		r.markDirty()
 	}
 	r.repeatLostMarks()
@@ -250,7 +252,7 @@ func (r *replica) tickLeader() {
 	if h.now < r.activeUntil {
 		r.watchMembers()
 	}
-	if l.successor != 0 && h.now >= l.transferAt+transferTimeout+2*h.liveness.lag.current {
+	if l.successor != 0 && h.now >= l.transferAt+transferTimeout+r.election.settlingTime() {
 		// Naming the leader itself cancels a transfer.
 		l.successor = 0
 		r.raft.TransferLeader(uint64(r.self))
@@ -269,7 +271,9 @@ func (r *replica) tickLeader() {
 		if h.draining || !r.complete {
 			r.handOver(func(*member) bool { return true })
 		} else if h.liveness.slow() {
-			r.handOver(r.isQuickerThanLeader)
+			if to := r.successorAmong(r.isQuickerThanLeader); to != nil && h.pacer.admitReplacement(r) {
+				r.transfer(to)
+			}
 		}
 		r.yieldToWiderReach()
 	}
@@ -323,11 +327,18 @@ func (r *replica) canLead(m *member) bool {
 		r.caughtUp(m) && r.leading.follower(m.ID).applied >= r.changedAt && !h.unfitToLead(m) && !h.isStalled(m.Node) && !h.liveness.isFar(r, m.Node)
 }
 
-// handOver transfers leadership to a member that suits, an incoming voter first.
+// handOver transfers leadership to a member that suits.
 func (r *replica) handOver(suits func(*member) bool) {
+	if to := r.successorAmong(suits); to != nil {
+		r.transfer(to)
+	}
+}
+
+// successorAmong returns a member that suits and can take over now, an incoming voter first, or nil.
+func (r *replica) successorAmong(suits func(*member) bool) *member {
 	l := r.leading
 	if !r.canAdminister() || l.transferAt != 0 && r.host.now < l.transferAt+transferBackoff {
-		return
+		return nil
 	}
 	var best *member
 	count := uint64(len(r.state.members))
@@ -337,9 +348,7 @@ func (r *replica) handOver(suits func(*member) bool) {
 			best = m
 		}
 	}
-	if best != nil {
-		r.transfer(best)
-	}
+	return best
 }
 
 // closeFurther lengthens the lead once, so that it lasts through a handover or a change to the range.

@@ -44,8 +44,8 @@ type marking struct {
 	// uncounted holds the marks that wait for their majority, oldest first. counted is the newest that has had it.
 	uncounted []mark
 	counted   mark
-	// offeredAt is when the newest of uncounted was made.
-	offeredAt time.Duration
+	// offeredAt is when the newest of uncounted was made, and repeatedAt when any was last sent again.
+	offeredAt, repeatedAt time.Duration
 	// nudgeAt is when a member that lacks a mark's entries may next cause a heartbeat.
 	nudgeAt time.Duration
 }
@@ -174,7 +174,10 @@ func (r *replica) repeatLostMarks() {
 	if len(l.uncounted) == 0 || r.host.now < l.offeredAt+tickInterval {
 		return
 	}
-	r.activate()
+	if r.activate(); !r.isOverdue(max(l.offeredAt, l.repeatedAt)) {
+		return
+	}
+	l.repeatedAt = r.host.now
 	for i := range r.state.members {
 		if m := &r.state.members[i]; r.host.liveness.live(m.Node) {
 			r.repeatMarks(m)
@@ -207,7 +210,7 @@ func (r *replica) countMarks() {
 func (r *replica) handleMark(m *message) {
 	if m.term != r.log.term || r.leader != m.node || !r.mayFollow(m.term) {
 		// A heartbeat settles who leads.
-		if r.host.now >= r.election.probedAt+tickInterval {
+		if r.host.now >= r.election.probedAt+tickInterval && r.isOverdue(r.election.probedAt) {
 			r.probe(m.node)
 		}
 		return

@@ -15,8 +15,8 @@ const openingWait = time.Second
 
 // opening is a new leader's search for its predecessors' marks. It ends with an entry that logs them.
 type opening struct {
-	since    time.Duration
-	memories map[topology.ReplicaID]memory
+	since, askedAt time.Duration
+	memories       map[topology.ReplicaID]memory
 }
 
 // memory is what a voter knows of a range's marks.
@@ -64,7 +64,7 @@ func (r *replica) lastBoundary() (index, opened uint64) {
 
 func (r *replica) askMemories() {
 	l := r.leading
-	r.activate()
+	l.opening.askedAt = r.host.now
 	for _, m := range r.state.members {
 		if _, answered := l.opening.memories[m.ID]; m.Role.Votes() && !answered {
 			r.tell(m.Node, message{kind: kindAskMemory, term: l.term})
