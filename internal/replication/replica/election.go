@@ -32,8 +32,8 @@ type elector struct {
 	// campaignedAt is the last attempt to be elected, and campaignAt the next.
 	campaignedAt, campaignAt time.Duration
 	campaigns                int
-	// openUntil is how long a campaign keeps its place with the electionPacer, at most.
-	openUntil time.Duration
+	// begunAt, unless it is 0, is when the replica last saw an election that may still succeed.
+	begunAt time.Duration
 	// ledAt is when the last new leader became known.
 	ledAt time.Duration
 	// deposedUntil is deposedFor after the replica last lost its leadership unasked.
@@ -117,7 +117,8 @@ func (e *elector) awaitLeader() {
 		h.tickQuickly()
 		return
 	}
-	e.campaignAt += electionTime + e.settlingTime() + e.turn()
+	e.campaignAt += electionTime + 2*h.liveness.lag.current + e.turn()
+	e.begunAt = h.now
 }
 
 // dropLeader gives up on a follower's leader, and campaigns if it is first in turn.
@@ -132,7 +133,7 @@ func (e *elector) dropLeader() {
 	r.leader = 0
 	r.announce()
 	h.tickQuickly()
-	e.campaigns, e.campaignAt = 0, h.now+e.turn()
+	e.campaigns, e.campaignAt, e.begunAt = 0, h.now+e.turn(), 0
 	if e.campaignAt == h.now && h.pacer.admitCampaign(r) {
 		e.campaign()
 	}
@@ -160,12 +161,15 @@ func (e *elector) hasten() {
 // yield lets an election that is under way finish.
 func (e *elector) yield() {
 	h := e.replica.host
-	e.campaignAt = max(e.campaignAt, h.now+electionTime/2+e.settlingTime()+h.jitter(turnInterval))
+	e.campaignAt = max(e.campaignAt, h.now+electionTime/2+2*h.liveness.lag.current+h.jitter(turnInterval))
+	e.begunAt = h.now
 }
 
-// settlingTime is what slow disks, links and queues add to an election.
-func (e *elector) settlingTime() time.Duration {
-	return max(2*e.replica.host.liveness.lag.current, electionTrips*e.replica.answerTime())
+// isDue reports whether it is time to campaign. That would discard the votes that are still on their way, so it
+// goes by the round trips of this moment, which queues lengthen and the end of a stall shortens.
+func (e *elector) isDue() bool {
+	r := e.replica
+	return r.host.now >= e.campaignAt && r.host.now >= e.begunAt+electionTrips*r.answerTime()
 }
 
 func (h *Host) jitter(limit time.Duration) time.Duration {
@@ -175,8 +179,8 @@ func (h *Host) jitter(limit time.Duration) time.Duration {
 func (e *elector) campaign() {
 	r, h := e.replica, e.replica.host
 	delay := min(turnInterval<<min(e.campaigns, 8), maxCampaignDelay)
-	e.campaignAt = h.now + max(delay/2, 2*r.answerTime()) + h.jitter(delay)
-	e.campaigns, e.campaignedAt = e.campaigns+1, h.now
+	e.campaignAt = h.now + delay/2 + h.jitter(delay)
+	e.campaigns, e.campaignedAt, e.begunAt = e.campaigns+1, h.now, h.now
 	if r.role().Votes() && r.maySupport(r.log.end()) {
 		e.votes = slices.DeleteFunc(e.votes, func(v vote) bool { return v.GetType() == raftpb.MsgPreVoteResp })
 		e.forgetful = nil
@@ -256,7 +260,7 @@ func (e *elector) tick() {
 			r.watchFor(r.leader)
 		}
 		if h.liveness.live(r.leader) {
-			if active && h.now >= e.campaignAt && (e.leaderIsFar() || e.leaderStraggles()) && h.pacer.admitReplacement(r) {
+			if active && (e.leaderIsFar() || e.leaderStraggles()) && e.isDue() && h.pacer.admitReplacement(r) {
 				e.campaign()
 			} else if h.now >= e.auditAt {
 				e.auditAt = h.now + auditInterval
@@ -274,7 +278,7 @@ func (e *elector) tick() {
 			e.countedBy = h.now + min(h.now-e.votedAt, electionTime)
 			r.tell(favoured, message{kind: kindSyncingVote, term: r.log.term})
 		}
-	} else if h.now >= e.campaignAt && h.pacer.admitCampaign(r) {
+	} else if e.isDue() && h.pacer.admitCampaign(r) {
 		// Raft does not campaign while a change of members is committed and not applied.
 		if r.raft.BasicStatus().RaftState != raft.StateFollower || r.forgetUnreleased() {
 			e.campaign()
@@ -316,7 +320,7 @@ func (h *Host) peerDown(node topology.NodeID) {
 			r.election.dropLeader()
 		case m != nil && r.raft.BasicStatus().RaftState == raft.StatePreCandidate:
 			// It may have been too early for the other voters.
-			r.election.campaignAt = min(r.election.campaignAt, h.now+r.election.turn())
+			r.election.campaignAt, r.election.begunAt = min(r.election.campaignAt, h.now+r.election.turn()), 0
 		case r.leading != nil && m != nil:
 			r.raft.ReportUnreachable(uint64(m.ID))
 		}

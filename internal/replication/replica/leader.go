@@ -252,7 +252,7 @@ func (r *replica) tickLeader() {
 	if h.now < r.activeUntil {
 		r.watchMembers()
 	}
-	if l.successor != 0 && h.now >= l.transferAt+transferTimeout+r.election.settlingTime() {
+	if l.successor != 0 && h.now >= l.transferAt+transferTimeout+max(2*h.liveness.lag.current, electionTrips*r.answerTime()) {
 		// Naming the leader itself cancels a transfer.
 		l.successor = 0
 		r.raft.TransferLeader(uint64(r.self))

@@ -49,7 +49,7 @@ type electionPacer struct {
 func (p *electionPacer) tick(now time.Duration) {
 	p.open = slices.DeleteFunc(p.open, func(r *replica) bool {
 		decided := r.leader != 0 && (r.leading == nil || r.isOpen())
-		return !r.usable() || decided || now >= r.election.openUntil
+		return !r.usable() || decided || now >= r.election.campaignedAt+turnInterval+electionTrips*r.answerTime()
 	})
 }
 
@@ -68,7 +68,6 @@ func (p *electionPacer) admitCampaign(r *replica) bool {
 		}
 		p.open = append(p.open, r)
 	}
-	r.election.openUntil = r.host.now + turnInterval + electionTrips*r.answerTime()
 	return true
 }
 
