@@ -29,8 +29,8 @@ These are single runs on a shared host, at 0.15 of `veltra` on four cores, where
 | Paced, at 14 a second, on a far busier host | 2.5 to 3.3 | Worst second 975, and none was refused |
 
 **Thousands of ranges still fall hard when the cores run out.** On a host so overloaded that nodes stood still for over a second, the run with 1,836 ranges answered nothing for a minute.
-Each false alarm is hundreds of elections, 51,000 in all, and each node asked the meta range about every span in trouble. It now asks about many as one, which cut those messages from 2,200 a second to 600 and did not end the fall. The elections are not limited.
-The build from before these changes did not finish that run in its 150 s, so the two were not compared.
+Each false alarm is hundreds of elections, 51,000 in all, and each node asked the meta range about every span in trouble. It now asks about many as one, which cut those messages from 2,200 a second to 600 and did not end the fall.
+The build from before these changes falls too. [Elections are now paced](bugs/many-ranges-fell-into-an-election-storm.md).
 
 ## Not built
 
