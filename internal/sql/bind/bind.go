@@ -135,7 +135,9 @@ func (b *binder) bind(tree *pg.Node, declared []types.Type) *Statement {
 // binder holds the state of one binding. Its methods report errors by panicking
 // with a failure, which each exported function catches.
 type binder struct {
-	catalog   *catalog.Catalog
+	catalog *catalog.Catalog
+	// cluster tells the cluster's version. A default that is being defined has it, though it has no catalog.
+	cluster   *catalog.Catalog
 	source    *parse.Statement
 	statement *Statement
 	literals  literalTracker
@@ -190,6 +192,7 @@ type binder struct {
 func newBinder(c *catalog.Catalog, source *parse.Statement) *binder {
 	return &binder{
 		catalog:   c,
+		cluster:   c,
 		source:    source,
 		statement: &Statement{Role: catalog.AnyRole},
 		literals:  newLiteralTracker(source.Literals),

@@ -125,6 +125,9 @@ func (b *binder) intern(f *builtin.Function) *builtin.Function {
 	}
 	b.functions[f.ID] = f
 	b.checkStorableNow(nowhere, f.Result)
+	for _, arg := range f.Args {
+		b.checkStorableNow(nowhere, arg)
+	}
 	if f.NeedsSession {
 		b.require(catalog.AnyRole, NeedsCatalog)
 	}

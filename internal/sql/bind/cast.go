@@ -53,8 +53,8 @@ func (b *binder) typeName(node *pg.TypeName) (named types.Type, modifiers []int6
 
 // checkStorableNow refuses a type that some node may not know.
 func (b *binder) checkStorableNow(at int32, t types.Type) {
-	if t.HoldsJSONB() && b.catalog != nil {
-		b.check(at, b.catalog.CheckV7("the type jsonb"))
+	if t.HoldsJSONB() && b.cluster != nil {
+		b.check(at, b.cluster.CheckV7("the type jsonb"))
 	}
 }
 

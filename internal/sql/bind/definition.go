@@ -23,10 +23,17 @@ func newDefiner(c *catalog.Catalog, source *parse.Statement) *binder {
 	return b
 }
 
-// Column returns a column of the given type. Its default is one of its constraints, or nil.
-func Column(source *parse.Statement, node *pg.ColumnDef, typeName *pg.TypeName, value *pg.Constraint, evaluate Evaluate) (c catalog.Column, err error) {
-	defer catch(&err)
+// newColumnDefiner is newDefiner for a column, whose default may name nothing in the catalog.
+func newColumnDefiner(cluster *catalog.Catalog, source *parse.Statement) *binder {
 	b := newDefiner(nil, source)
+	b.cluster = cluster
+	return b
+}
+
+// Column returns a column of the given type. Its default is one of its constraints, or nil.
+func Column(cluster *catalog.Catalog, source *parse.Statement, node *pg.ColumnDef, typeName *pg.TypeName, value *pg.Constraint, evaluate Evaluate) (c catalog.Column, err error) {
+	defer catch(&err)
+	b := newColumnDefiner(cluster, source)
 	c.Name = node.Colname
 	c.Type, c.Modifiers = b.typeName(typeName)
 	b.check(typeName.Location, CheckStorable(c.Type))

@@ -39,9 +39,9 @@ func Check(c *catalog.Catalog, source *parse.Statement, table *catalog.Table, no
 }
 
 // Default returns the text under which a column's new default is kept.
-func Default(source *parse.Statement, c catalog.Column, value *pg.Node, evaluate Evaluate) (_ string, err error) {
+func Default(cluster *catalog.Catalog, source *parse.Statement, c catalog.Column, value *pg.Node, evaluate Evaluate) (_ string, err error) {
 	defer catch(&err)
-	return newDefiner(nil, source).keptDefault(c, value, func() (parse.Excerpt, error) { return source.NewDefault(value) }, evaluate), nil
+	return newColumnDefiner(cluster, source).keptDefault(c, value, func() (parse.Excerpt, error) { return source.NewDefault(value) }, evaluate), nil
 }
 
 // Breaches returns a query for a row of a table that fails one of some checks, or has NULL in one of some columns. It gives

@@ -61,7 +61,7 @@ func (e *editor) alterColumn(table *catalog.Table, command *pg.AlterTableCmd) (e
 			return errIdentity(table, c)
 		}
 		if c.Default, c.Sequence = "", nil; command.Def != nil {
-			c.Default, err = bind.Default(e.Source, *c, command.Def, e.Evaluate)
+			c.Default, err = bind.Default(e.catalog, e.Source, *c, command.Def, e.Evaluate)
 		}
 	case pg.AlterTableType_AT_DropIdentity:
 		if !isIdentity {

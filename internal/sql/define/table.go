@@ -133,10 +133,7 @@ func (e *editor) column(node *pg.ColumnDef) (c catalog.Column, isKey bool, err e
 			return c, false, errConstraint(constraint)
 		}
 	}
-	c, err = bind.Column(e.Source, node, typeName, value, e.Evaluate)
-	if err == nil && c.Type.HoldsJSONB() {
-		err = e.catalog.CheckV7("the type jsonb")
-	}
+	c, err = bind.Column(e.catalog, e.Source, node, typeName, value, e.Evaluate)
 	c.NotNull, c.Sequence = notNull || sequence != nil, sequence
 	return c, isKey, cmp.Or(err, checkSequence(c))
 }

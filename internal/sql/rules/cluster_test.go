@@ -153,6 +153,8 @@ func TestRulesWaitForTheClusterVersion(t *testing.T) {
 			"CREATE INDEX ON equipment (model)", "CREATE TABLE a (n int CHECK (n > 0))", "ALTER TABLE work_orders ADD FOREIGN KEY (plant, line, device) REFERENCES equipment",
 			"ALTER TABLE equipment ALTER vendor SET NOT NULL", "ALTER TABLE equipment ADD n int NOT NULL", "CREATE TABLE b (d jsonb[])",
 			"CREATE TABLE c AS SELECT to_jsonb(1)", "SELECT pg_advisory_xact_lock(1)",
+			"CREATE TABLE d (t text DEFAULT jsonb_typeof('1'))", "ALTER TABLE equipment ADD t text DEFAULT NULL::jsonb", "ALTER TABLE equipment ALTER vendor SET DEFAULT to_jsonb(1)::text",
+			"CREATE VIEW e AS SELECT jsonb_typeof(NULL)", "CREATE VIEW f AS SELECT jsonb_array_length('[]')", "CREATE VIEW g AS SELECT * FROM jsonb_object_keys(NULL)",
 		} {
 			if code, _ := untilAnswered(t.Context(), connection, statement); code != want {
 				t.Errorf("%s gave %q, and not %q", statement, code, want)
