@@ -337,6 +337,9 @@ func hasPaddedKey(table *catalog.Table, row []types.Value) bool {
 
 // write saves changes, or adds them to the transaction. It returns those that were made.
 func (c *change) write(x *execution, proposed []*rowChange) ([]*rowChange, error) {
+	if err := c.checkProposed(x, proposed); err != nil {
+		return nil, err
+	}
 	if x.alone() {
 		return c.commit(x, proposed)
 	}

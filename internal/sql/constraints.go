@@ -61,6 +61,14 @@ func (x *execution) runnable(p *program) (compiled *exec.Query, env *exec.Env, i
 	return cmp.Or(narrowed, compiled), env, indexes, err
 }
 
+// checkProposed holds the rows of an ON CONFLICT to the table's checks, even those that will conflict and so never reach keepRules.
+func (c *change) checkProposed(x *execution, proposed []*rowChange) error {
+	if c.OnConflict == bind.ConflictFails || c.Table.Rules.Checks == nil {
+		return nil
+	}
+	return x.keeper(&x.session.transaction.Writes).Check(c.Table, plan.Map(proposed, func(r *rowChange) []types.Value { return r.new }))
+}
+
 // keepRules follows the addition of a statement's changes to some writes.
 func (c *change) keepRules(x *execution, writes *commit.WriteSet, changes []*rowChange) error {
 	if !c.Table.Rules.Any() {

@@ -30,7 +30,7 @@ func (k *Keeper) Apply(table *catalog.Table, changes []Change) error {
 	made := []batch{{table, changes}}
 	for i := 0; i < len(made); i++ {
 		b := made[i]
-		if err := k.check(b); err != nil {
+		if err := k.Check(b.table, b.newRows()); err != nil {
 			return err
 		}
 		for i := range b.table.Rules.Indexes {
@@ -48,6 +48,11 @@ func (k *Keeper) Apply(table *catalog.Table, changes []Change) error {
 			}
 		}
 	}
+	for _, b := range made {
+		if err := k.checkDefaulted(b); err != nil {
+			return err
+		}
+	}
 	return k.verify(made, func(key *catalog.ForeignKey) bool { return !k.Deferred(key) }, false)
 }
 
@@ -60,18 +65,19 @@ func (b batch) newRows() (rows [][]types.Value) {
 	return rows
 }
 
-func (k *Keeper) check(b batch) error {
-	checks := b.table.Rules.Checks
+// Check fails unless some rows meet their table's CHECK constraints.
+func (k *Keeper) Check(table *catalog.Table, rows [][]types.Value) error {
+	checks := table.Rules.Checks
 	if checks == nil {
 		return nil
 	}
-	q, err := k.planned(planKey{table: b.table, job: "check"}, func() (plan.Node, error) { return bind.Breaches(k.Catalog, b.table, checks, nil, false) })
+	q, err := k.planned(planKey{table: table, job: "check"}, func() (plan.Node, error) { return bind.Breaches(k.Catalog, table, checks, nil, false) })
 	if err != nil {
 		return err
 	}
-	return k.run(q, nil, b.newRows(), func(rows [][]types.Value) error {
-		name := checks[slices.IndexFunc(rows[0], types.Value.Bool)].Name
-		return violation(pgerrcode.CheckViolation, b.table, name, "new row for relation %q violates check constraint %q", b.table.Name, name)
+	return k.run(q, nil, rows, func(breaches [][]types.Value) error {
+		name := checks[slices.IndexFunc(breaches[0], types.Value.Bool)].Name
+		return violation(pgerrcode.CheckViolation, table, name, "new row for relation %q violates check constraint %q", table.Name, name)
 	})
 }
 

@@ -46,6 +46,25 @@ func (l link) givenUp(changes []Change) map[string]Change {
 	return lost
 }
 
+// actedOn is givenUp for the changes that have an action. As in PostgreSQL, a key that is only written another way, as 1 and 1.0, has it too.
+func (l link) actedOn(changes []Change) map[string]Change {
+	changes = slices.DeleteFunc(slices.Clone(changes), func(c Change) bool { return l.actionOn(c) == catalog.NoAction })
+	lost := l.givenUp(changes)
+	for _, c := range changes {
+		differs := func(at int) bool {
+			of := l.parent.Columns[at].Type
+			return c.Old[at] != c.New[at] && types.Format(of, c.Old[at], nil) != types.Format(of, c.New[at], nil)
+		}
+		if c.Old == nil || c.New == nil || !slices.ContainsFunc(l.ParentColumns, differs) {
+			continue
+		}
+		if digest := l.ofParent(c.Old); digest != "" {
+			lost[digest] = c
+		}
+	}
+	return lost
+}
+
 // eachChild visits the rows that refer to the old keys of some of a parent's changes.
 func (k *Keeper) eachChild(l link, lost map[string]Change, visit func(child []types.Value, parent Change) error) error {
 	if len(lost) == 0 {
@@ -100,7 +119,7 @@ func (l link) actionOn(c Change) catalog.Action {
 // act carries out ON DELETE and ON UPDATE, and returns the changes that it has added to the writes.
 func (k *Keeper) act(b batch, reference *catalog.Reference) (batch, error) {
 	l := k.linkOf(k.Catalog.Tables[reference.Child], &reference.Key)
-	lost := l.givenUp(slices.DeleteFunc(slices.Clone(b.changes), func(c Change) bool { return l.actionOn(c) == catalog.NoAction }))
+	lost := l.actedOn(b.changes)
 	k.Acted = k.Acted || len(lost) > 0
 	entailed := batch{table: l.child}
 	var defaulted []int
@@ -254,6 +273,18 @@ func (k *Keeper) verify(made []batch, chosen func(*catalog.ForeignKey) bool, hol
 			if reference := &b.table.Rules.References[i]; chosen(&reference.Key) {
 				err = k.checkChildless(k.linkOf(k.Catalog.Tables[reference.Child], &reference.Key), b.changes, holds)
 			}
+		}
+	}
+	return err
+}
+
+// checkDefaulted fails if SET DEFAULT has left a row with the very key that was given up. That is part of the action, which is never deferred.
+func (k *Keeper) checkDefaulted(b batch) (err error) {
+	for i := 0; i < len(b.table.Rules.References) && err == nil; i++ {
+		reference := &b.table.Rules.References[i]
+		if key := &reference.Key; k.Deferred(key) && (key.OnDelete == catalog.SetDefault || key.OnUpdate == catalog.SetDefault) {
+			l := k.linkOf(k.Catalog.Tables[reference.Child], key)
+			err = k.checkChildless(l, slices.DeleteFunc(slices.Clone(b.changes), func(c Change) bool { return l.actionOn(c) != catalog.SetDefault }), false)
 		}
 	}
 	return err
