@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"slices"
 
 	"shoal/internal/values/catalog"
 )
@@ -18,4 +19,14 @@ func (s service) loseIndexes(ctx context.Context, plan Plan) error {
 		c.LoseIndexes()
 		return nil
 	})
+}
+
+// needsReindex reports whether an index has lost its entries, or would if ranges were revived.
+func needsReindex(c *catalog.Catalog, revives bool) bool {
+	for _, table := range c.Tables {
+		if slices.ContainsFunc(table.Rules.Indexes, func(index catalog.Index) bool { return index.Lost || revives && !index.IsUnfinished() }) {
+			return true
+		}
+	}
+	return false
 }

@@ -1,10 +1,13 @@
 package recovery_test
 
 import (
+	"context"
 	"testing"
 
+	"shoal/internal/control/recovery"
 	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
+	"shoal/internal/values/topology"
 )
 
 func TestAnIndexThatHasLostEntriesIsNotTrustedUntilItIsBuiltAgain(t *testing.T) {
@@ -20,7 +23,21 @@ func TestAnIndexThatHasLostEntriesIsNotTrustedUntilItIsBuiltAgain(t *testing.T) 
 	c.expectCount(3, "parts", 1)
 	c.Crash(0, 1)
 	c.Restart(2)
-	c.recover(3, 1, 2)
+	expectReindex := func(order recovery.Order, want bool) {
+		t.Helper()
+		var plan recovery.Plan
+		c.Eventually(func(context.Context) (err error) {
+			plan, err = c.order(3, order)
+			return err
+		})
+		if plan.Reindex != want {
+			t.Errorf("%+v asks for REINDEX: %t", order, plan.Reindex)
+		}
+	}
+	lost := []topology.NodeID{1, 2}
+	expectReindex(recovery.Order{Lost: lost}, true)
+	c.recover(3, lost...)
+	expectReindex(recovery.Order{Lost: lost, Apply: true}, true)
 	c.expectCount(2, "parts WHERE id = 7", 1)
 	expect := func(statement, want string) {
 		t.Helper()
@@ -32,6 +49,7 @@ func TestAnIndexThatHasLostEntriesIsNotTrustedUntilItIsBuiltAgain(t *testing.T) 
 	expect(duplicate, "55000")
 	expect(child, "55000")
 	c.run(2, "REINDEX DATABASE shoal")
+	expectReindex(recovery.Order{Lost: lost}, false)
 	expect(duplicate, "23505")
 	expect(child, "")
 	c.expectCount(2, "parts WHERE id = 7", 1)

@@ -64,6 +64,8 @@ type Plan struct {
 	Vouched []topology.NodeID
 	// RaiseSequences says that each sequence is moved past the values in its column.
 	RaiseSequences bool
+	// Reindex says that some indexes are left empty, by this recovery or an earlier one.
+	Reindex bool
 	// Gone lists the spans of which no replica survives. They stay unavailable.
 	Gone     []keys.Span
 	MetaGone bool

@@ -179,6 +179,7 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 		plan.Vouched = append(plan.Vouched, word.Node)
 	}
 	if slices.Sort(plan.Vouched); !order.Apply {
+		plan.Reindex = needsReindex(known, len(plan.Revive) > 0)
 		plan.Unmendable, plan.Gaps = found.unmendable(plan.Revive), describeGaps(known)
 		return s.planLosses(ctx, found, plan)
 	}
@@ -203,6 +204,7 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 	} else {
 		s.shown.forget()
 	}
+	done.Reindex = needsReindex(s.meta.Catalog(), false)
 	return done, nil
 }
 

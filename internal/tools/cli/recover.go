@@ -152,6 +152,9 @@ func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
 	if plan.RaiseSequences {
 		fmt.Fprintln(out, "Each sequence goes on after the highest value in its column, unless it is further already.")
 	}
+	if plan.Reindex {
+		fmt.Fprintln(out, "A recovery empties all indexes. Run REINDEX DATABASE afterwards: until then, writes that need a unique value or a foreign key checked are refused.")
+	}
 	for _, span := range plan.Gone {
 		fmt.Fprintf(out, "No replica of %s survives. It stays unavailable until a backup is restored into a new cluster.\n", span)
 	}

@@ -19,6 +19,16 @@ func TestAPlanWarnsOfLostWritesOnlyIfThereMayBeSome(t *testing.T) {
 	}
 }
 
+func TestAPlanAsksForReindexOnlyIfIndexesAreEmptied(t *testing.T) {
+	for _, reindex := range []bool{false, true} {
+		var out strings.Builder
+		printPlan(&out, recovery.Plan{Reindex: reindex}, true)
+		if strings.Contains(out.String(), "Run REINDEX DATABASE") != reindex {
+			t.Errorf("with emptied indexes %t, the plan says: %s", reindex, &out)
+		}
+	}
+}
+
 func TestARecoveryThatLeavesKeysWithoutAReplicaFails(t *testing.T) {
 	gone := recovery.Plan{Gone: []keys.Span{{Start: keys.Min, End: keys.Max}}}
 	if err := judgePlan(recovery.Plan{Failure: "the bucket did not answer"}, false); err == nil || !strings.Contains(err.Error(), "incomplete") {
