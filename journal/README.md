@@ -82,6 +82,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [One memory budget, and a reserve of disk](memory-budget.md)
 - [Huge pages after all](huge-pages.md)
 - [Founding a cluster once](founding.md)
+- [Running in Kubernetes](kubernetes.md)
 
 ## Storage
 

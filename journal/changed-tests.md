@@ -818,3 +818,5 @@ A model that wrote none of these changes read them against `23ab5073`.
 | `TestSuccessMeansKept` | Two rows had expected the bug |
 | `cli`'s paused proxy | Rightly changed. It could close a connection for an answer from before its pause |
 | The sweeps of an idle line | Right by its stated reason, and it still expects no bytes |
+| `TestDeploymentAsDocumented` | Rightly looser, since `shoal found` can now be repeated. `TestFoundingAgainChangesNothing` has both exact outcomes |
+| The restored test of splits | Read by another model: the same assertion and limits, with 25 splits for 11 |
