@@ -192,7 +192,7 @@ func (f *fileWriter) writeIncrements(g *groupImage, old savedGroup) savedGroup {
 		}
 		// An increment also says which blocks a seal has let go.
 		if resealed || !slices.Equal(saved.columns[i].newest, old.columns[i].newest) {
-			f.increment = f.incrementer.AppendIncrement(f.increment[:0], column, old.columns[i].newest, f.image.oldest)
+			f.increment = f.incrementer.AppendIncrement(f.increment[:0], column, old.columns[i].newest, f.image.oldest, f.pace)
 			chunk = wire.AppendBytes(wire.AppendUint(append(chunk, RecordIncrement), i), f.increment)
 		}
 		if len(chunk) >= chunks.Bytes || i == len(g.columns)-1 && len(chunk) > chunks.HeaderLength {

@@ -15,6 +15,22 @@ import (
 // mostReadings bounds those of one slot in an increment.
 const mostReadings = 1 << 18
 
+// pacedReadings is how many readings an increment works on between two chances to yield. It is a whole number of batches.
+const pacedReadings = 32 * block.BatchNumbers
+
+// pacer calls pace each time that pacedReadings more have been worked on.
+type pacer struct {
+	pace     func()
+	readings int
+}
+
+func (p *pacer) step(readings int) {
+	if p.readings += readings; p.readings >= pacedReadings {
+		p.readings = 0
+		p.pace()
+	}
+}
+
 // Progress is the time of each slot's newest reading in a snapshot.
 type Progress []int64
 
@@ -84,10 +100,11 @@ type increment struct {
 func resize[T any](list []T, n int) []T { return slices.Grow(list[:0], n)[:n] }
 
 // AppendIncrement appends what a snapshot has after an earlier one that it Continues, for readers at or above oldest.
-func (w *Incrementer) AppendIncrement(dst []byte, s Snapshot, earlier Progress, oldest topology.Stamp) []byte {
-	x := &w.increment
-	w.gatherReadings(s, earlier)
-	x.gatherStamps(s, earlier, oldest)
+// A column may have gained millions of readings, so it calls pace as it works.
+func (w *Incrementer) AppendIncrement(dst []byte, s Snapshot, earlier Progress, oldest topology.Stamp, pace func()) []byte {
+	x, p := &w.increment, &pacer{pace: pace}
+	w.gatherReadings(s, earlier, p)
+	x.gatherStamps(s, earlier, oldest, p)
 	x.firstTimes, x.periods, x.scales, x.firstValues, x.gaps, x.changes = x.firstTimes[:0], x.periods[:0], x.scales[:0], x.firstValues[:0], x.gaps[:0], x.changes[:0]
 	unit := block.TimeUnit(x.times)
 	for slot, count := range x.counts {
@@ -106,15 +123,22 @@ func (w *Incrementer) AppendIncrement(dst []byte, s Snapshot, earlier Progress, 
 			x.changes = append(x.changes, integers[i]-integers[i-1])
 			ticks = next
 		}
+		p.step(len(times))
 	}
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, len(x.counts)), len(x.stamps)), uint64(unit))
 	for _, list := range [...][]int64{x.counts, x.logged, x.staying, x.stamps, x.firstTimes, x.periods, x.scales, x.firstValues} {
 		dst = block.AppendDifferences(dst, list)
 	}
-	return block.AppendNumbers(block.AppendNumbers(block.AppendNumbers(dst, x.gaps), x.changes), x.ranks)
+	for _, list := range [...][]int64{x.gaps, x.changes, x.ranks} {
+		for part := range slices.Chunk(list, pacedReadings) {
+			dst = block.AppendNumbers(dst, part)
+			p.step(len(part))
+		}
+	}
+	return dst
 }
 
-func (w *Incrementer) gatherReadings(s Snapshot, earlier Progress) {
+func (w *Incrementer) gatherReadings(s Snapshot, earlier Progress, pacer *pacer) {
 	x := &w.increment
 	starts, used := w.groupBySlot(s.log.prefix(s.filled))
 	x.counts, x.logged, x.staying, x.times, x.values = x.counts[:0], x.logged[:0], x.staying[:0], x.times[:0], x.values[:0]
@@ -128,6 +152,7 @@ func (w *Incrementer) gatherReadings(s Snapshot, earlier Progress) {
 				x.times, x.values = slices.Grow(x.times, n)[:at+n], slices.Grow(x.values, n)[:at+n]
 				b.DecodeTimes(first, x.times[at:])
 				b.DecodeValues(first, x.values[at:])
+				pacer.step(n)
 			}
 		}
 		logged := w.grouped[starts[slot]:starts[slot+1]]
@@ -142,7 +167,7 @@ func (w *Incrementer) gatherReadings(s Snapshot, earlier Progress) {
 	}
 }
 
-func (x *increment) gatherStamps(s Snapshot, earlier Progress, oldest topology.Stamp) {
+func (x *increment) gatherStamps(s Snapshot, earlier Progress, oldest topology.Stamp, p *pacer) {
 	x.stamps, x.ranks = x.stamps[:0], resize(x.ranks, len(x.times))
 	clear(x.ranks)
 	// A slot's marks come in the order of its readings.
@@ -153,6 +178,7 @@ func (x *increment) gatherStamps(s Snapshot, earlier Progress, oldest topology.S
 			x.marks.add(m.slot, point{time: m.time}, m.stamp)
 		}
 		x.rankStamps(x.marks, earlier, oldest, &next, &rank)
+		p.step(len(x.marks.slots))
 	}
 	x.rankStamps(s.log.prefix(s.filled), earlier, oldest, &next, &rank)
 }

@@ -86,7 +86,7 @@ func TestASnapshotAndItsIncrementsGiveTheColumnBack(t *testing.T) {
 				whole, increments, progress = s.Append(nil, oldest), nil, s.Progress()
 				continue
 			}
-			increments, progress = append(increments, w.AppendIncrement(nil, s, progress, oldest)), s.Progress()
+			increments, progress = append(increments, w.AppendIncrement(nil, s, progress, oldest, func() {})), s.Progress()
 			in := wire.NewReader(whole)
 			restored, err := w.Extend(w.Read(&in, phase), increments, oldest)
 			if err != nil {
@@ -106,5 +106,32 @@ func TestASnapshotAndItsIncrementsGiveTheColumnBack(t *testing.T) {
 	}
 	if extended < 1000 {
 		t.Errorf("only %d columns were extended", extended)
+	}
+}
+
+func TestALargeIncrementYieldsAsItGoes(t *testing.T) {
+	const sensors, each = 40, 2500
+	var w Incrementer
+	column, archive := NewColumn(0), slowArchive{keepsRecent: true, written: new(atomic.Bool)}
+	whole, progress := column.Snapshot().Append(nil, 0), column.Snapshot().Progress()
+	for i := range each {
+		for slot := range Slot(sensors) {
+			w.Append(column, slot, []int64{int64(i*1000 + i*i%7)}, []float64{float64(i * int(slot) % 977)}, 1, nil)
+		}
+		w.Publish(column, 1, archive)
+	}
+	yields := 0
+	increment := w.AppendIncrement(nil, column.Snapshot(), progress, 1, func() { yields++ })
+	// Each reading is decoded, made a difference, and packed into three lists.
+	if least := 4 * sensors * each / pacedReadings; yields < least {
+		t.Errorf("it yielded %d times, want at least %d", yields, least)
+	}
+	in := wire.NewReader(whole)
+	restored, err := w.Extend(w.Read(&in, 0), [][]byte{increment}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Equal(describe(restored, 1, 1), describe(column, 1, 1)) {
+		t.Error("the increment does not give the column back")
 	}
 }
