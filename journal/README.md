@@ -76,6 +76,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [One allowance for work that can wait](allowance.md)
 - [The slowest percent of queries](the-last-percent.md)
 - [Other clients than the load generator](other-clients.md)
+- [Three new plants, on tight cores](three-new-plants.md)
 - [As few threads as keep queues short](threads.md)
 - [Saying where a slow statement waited](slow-statements.md)
 - [What stalls a small query on two cores](stalls.md)

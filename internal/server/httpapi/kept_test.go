@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/server/httpapi"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tests/tier"
 )
 
 func TestSuccessMeansKept(t *testing.T) {
@@ -105,6 +106,8 @@ func TestZeroIsBadOnceItsSensorHasSentTheGoodCodeOfDA(t *testing.T) {
 }
 
 func TestARefusedLineIsKeptAndCounted(t *testing.T) {
+	// The meta range has 2 s to send megabytes of lines.
+	tier.NoRace(t)
 	cluster := nodetest.Start(t, 3)
 	reader, token := cluster.Connect(1), "Token "+cluster.Keys.Admin.Token
 	const noLine, twoLines = "readings,plant=p01,device=chiller1 value=21.5", "cpu note=\"a\nb\""
