@@ -63,9 +63,27 @@ A lease would not stop a paused node's late commit, so the commit itself replace
 It reads the stored keys again each time. A key is a digest of the row, so a view needs no primary key and may have equal rows.
 
 `BenchmarkAlarms` has 5,000 rules, on the same three nodes. An alarm took about 155 ms at the median, and 279, 328 and 820 ms at p99 in three runs, the last with the machine at its busiest. Through a kill of the node that refreshes, the longest was 695 ms.
-The main job's p99 was 138 ms or more in those three runs, in which its generator stalled too, and 9 and 13 ms in two others. That is not explained, and needs a quiet machine.
+The main job's p99 was 9 to 1,442 ms beside it, by run. That was the machine: other programs and the hypervisor took up to half of those cores. In four alternating pairs it was as slow with no rules, and always with its generator.
 
-One run with a kill saw an alarm twice. Its view then also gave a count of open orders, and a row whose count changes is a new row, which is the likely cause. The benchmark's view no longer gives the count. The cause was not proven.
+| Run | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| 5,000 rules: p99 of queries, and of the generator's own delay, in ms | 79, 17 | 13, 4.1 | 12, 3.8 | 6.9, 1.8 |
+| No rules: the same | 8.1, 3.1 | 7.3, 2.7 | 48, 11 | 219, 61 |
+| The nodes' cores, with rules and without | 0.59, 0.43 | 0.52, 0.40 | 0.60, 0.38 | 0.54, 0.61 |
+
+### An alarm that came twice
+
+One run with a kill saw an alarm twice. The view gave a count of open orders, which was suspected and removed without proof. The other suspects were two refreshers at once, and a commit of unknown outcome that is repeated.
+
+With the count put back, one of three runs failed again, and its feed had -1 with a count of 0 and 1 with a count of 1 in one commit, before the kill. Opening one order on an alarmed device fails it with no fault at all, and the orders' own feed has that order between the two rows.
+Five runs in which no such order changed had no such pair. So the feed was right, and the benchmark's judge wrong. It has the count again, and tells a row that replaces a different one from a row that is told again.
+
+The other suspects were tried with views whose rows may only come, or only rise: 2,170 `REFRESH` statements on all nodes beside the schedule, through 26 kills, pauses and reboots and 71 splits, merges and moves. No row came twice, or went back.
+
+### Positions and faults of a minority
+
+Those faults ended no position, and nor did eight kills that came 3 s after another machine's reboot. A rebooted machine allows for lost marks up to half a second past its first read of the clock, though.
+Eight kills that came as soon as it served put stamps of two ranges in doubt, with never two machines down. No reader happened to hold such a position. A mark that is known to be made after the reboot could end that doubt sooner, which was not built.
 
 ## What undo would build on
 
