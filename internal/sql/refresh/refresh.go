@@ -25,6 +25,7 @@ import (
 	"shoal/internal/sql/plan"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -64,9 +65,15 @@ var ErrDropped = sqlstate.Errorf(pgerrcode.UndefinedTable, "the materialized vie
 
 // Now returns once a view shows a snapshot that was taken during the call.
 func (r *Refresher) Now(ctx context.Context, view catalog.TableID) error {
-	v := &viewRefresher{Refresher: r, id: view}
+	v, began := &viewRefresher{Refresher: r, id: view}, time.Now()
 	err := v.refresh(ctx, true)
 	for first := v.snapshot.Stamp; isOvertaken(err); {
+		// Each attempt may abort a large commit that it meets, so that gets ever longer to finish in.
+		if !hasLost(err) {
+			if cpu.From(ctx).Pause(); !wait.Sleep(ctx, time.Since(began)) {
+				return ctx.Err()
+			}
+		}
 		if err = v.begin(backend.Afresh(ctx)); err == nil && (v.state.Stamp <= first || !v.view.Refresh.Filled) {
 			err = v.refresh(backend.Afresh(ctx), true)
 		}
@@ -75,9 +82,12 @@ func (r *Refresher) Now(ctx context.Context, view catalog.TableID) error {
 }
 
 // isOvertaken reports whether a refresh has given way to another, which has committed or is taking long to.
-func isOvertaken(err error) bool {
+func isOvertaken(err error) bool { return hasLost(err) || sqlstate.Is(err, sqlstate.Conflict) }
+
+// hasLost reports whether another refresh has committed first.
+func hasLost(err error) bool {
 	_, conflicts := errors.AsType[*backend.ConflictError](err)
-	return conflicts || sqlstate.Is(err, sqlstate.Conflict)
+	return conflicts
 }
 
 // State returns what a snapshot has of a view's last refresh.
