@@ -22,4 +22,13 @@ Ranges that readers depend on get 96 and 128. When a suspected node returns, the
 
 **On the way.** The first version added the round trips to a deadline when it was set. A node that has just stalled measures long ones, and would have waited 2 s, so they are now read when the deadline comes.
 
-**Not fixed.** A node that leads 600 ranges which close ahead sends and takes about 30,000 marks a second, even at the longest beat. If it has no time for those, queries still fail, though leadership holds. That needs [one mark for many ranges](../many-ranges.md#not-built).
+**On real nodes**, at 0.15 of `veltra` on four cores of an overloaded host, in runs of 10 to 18 s after a preload. About 1,900 of the elections are the splits'.
+
+| Build | Elections | Readings a second, in most seconds | Queries that failed |
+| --- | --- | --- | --- |
+| `23ab5073` | 47,900 by the third second | 260 | Nearly all |
+| Before the fix, two runs | 35,600 and 30,700 | 250 to 1,000 | Over 99% |
+| After, three runs | 5,300, 5,200 and 4,600 | 4,000 to 100,000 | 98 to over 99% |
+
+**Not fixed: queries still time out in that run**, though leadership holds. The cores stay full, with a quarter in Raft's loop and a ninth in compactions, and two nodes lead three quarters of the ranges.
+Such a node takes about 30,000 marks a second, which needs [one mark for many ranges](../many-ranges.md#not-built). It was not shown that this alone would be enough.
