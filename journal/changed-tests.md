@@ -820,3 +820,5 @@ A model that wrote none of these changes read them against `23ab5073`.
 | The sweeps of an idle line | Right by its stated reason, and it still expects no bytes |
 | `TestDeploymentAsDocumented` | Rightly looser, since `shoal found` can now be repeated. `TestFoundingAgainChangesNothing` has both exact outcomes |
 | The restored test of splits | Read by another model: the same assertion and limits, with 25 splits for 11 |
+| `BenchmarkAlarms` | Its view had been changed after a failure, and is back. The judge was wrong, and now excuses only a row that replaces one with another count in the same commit |
+| The mix's judge of feeds, again | Stricter: only the one error, and only for a position from before reboots that could put it in doubt |
