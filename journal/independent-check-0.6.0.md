@@ -1,11 +1,99 @@
 # The independent check for release 0.6.0
 
-A tester who wrote none of the store recorded clients' requests under faults, with [the harness](../docs/internals/harness.md). Two runs went on at a time, on four cores each,
-of a machine whose 32 cores had a load of 26 to 80. The standard runs ask for six idle cores, and deadlines were judged all the same.
+A tester who wrote none of the store recorded clients' requests under faults, with [the harness](../docs/internals/harness.md), after the changes that followed `23ab5073`.
+Most runs had four cores, where the standard ones ask for six idle ones, on a machine whose 32 cores had a load of 50 to 220. Deadlines were judged all the same.
 
-**No run of this release lost an acknowledged write or gave a wrong answer.** Some failed by the finds below, which are refusals, and all of which are still open.
+**No run lost an acknowledged write, gave a wrong answer or saw a node crash.** Several failed on late refusals, lost snapshots, one stall or one slow recovery. Each is traced below, and no judge was changed.
 
 ## What is promised
+
+The lists of [0.5.0](independent-check-0.5.0.md) and of [the earlier check](#the-earlier-check-of-this-release) stand. These promises are new, or rest on new code.
+
+| Promise | Checked by | Shown to fail by |
+| --- | --- | --- |
+| Servers and their standing copies change no answer, and one that fails stalls no query | `servers`, `server-zones`, `relayed`, `lone` | Not shown for copies. The harness does not demand that any was read, but the nodes' logs had two shares with five servers each |
+| The tempo and the shorter writes change no answer | Every run | Not shown, and no run records its tempos. The simulation has `TestTempos` |
+| A query that a node's own copies serve is fresh, and of one snapshot | The base load | A build whose quick path reads 400 stamps early: 1,678 violations |
+| Cached rows and joins follow every change | The base load | A build whose ledger lists no changed device: 22,597 |
+| Reads crowd out no insert or post, and an overloaded node recovers | `flood` | The code before this round's admission |
+| The allowance lets background work finish | Only the recovery after each fault | Not shown |
+| A feed gives each commit once, whole and in order, on any node | `changes` | A build that forgets a seventh of the commits across ranges: 160 |
+| A refreshed view comes to equal its query, a whole refresh at a time | `changes` | Hand-made answers |
+| An index finds just its table's rows, no unique value is taken twice, and no row lacks its parent | `rules` | A build whose commits do not hold the parent: 106. Hand-made answers for the others |
+| New features wait for finalizing, and 0.5.0 rolls forward and back | `upgrade`, and by hand | Hand-made answers |
+| `FOR UPDATE` loses no update, an advisory lock has one holder, and `CHECK` holds under races | No load of the harness. `CHECK` by hand | |
+
+Each broken build ran for 15 s on three nodes, with `--starved --faults reshape`.
+
+## Every run that was begun
+
+Each had a fresh seed. *Shared* means that the project's whole test suite ran on the same cores.
+
+| Commit | Seed | Run | Cores | Answers | Result |
+| --- | --- | --- | --- | --- | --- |
+| `22191dd7` | 11193 | `relayed` | 4 | 10,346 | Passed |
+| `22191dd7` | 7193 | `flood` | 4 | 2,210 | Passed |
+| `22191dd7` | 4313 | `servers` | 4, shared | 123,133 | **Failed**. 2,691 late replies and four `58000` (find 1) |
+| `8a3b0ed3` | 12861 | `upgrade` | 4, shared | 10,284 | **Failed**. 231 late replies, one `58000` and one `72000` (find 1) |
+| `8a3b0ed3` | 31393 | `rules` | 4, shared | 15,587 | Passed |
+| `8a3b0ed3` | 1 | Children and deletions of their parents, under `stallboot` | 8, shared | 555 | Passed: see the wrong guesses |
+| `8a3b0ed3` | 8873 | `changes` | 4, shared | 16,598 | **Failed**. Nine late refusals (find 1) |
+| `74633463` | 16510 | `first` | 4, shared at first | 121,708 | **Failed**. 102 late replies (find 1) |
+| `74633463` | 12761 | `upgrade` | 4 | 10,510 | Passed |
+| `68b027b0` | 12478 | `machines` | 4 | 22,054 | **Failed**. Three `72000` (find 2), and two late `40003` (find 3) |
+| `68b027b0` | 3651 | `lone` | 4 | 20,212 | **Failed**. One query took 780 ms (find 4) |
+| `454cccd2` | 19218 | `servers` | 8 | 51,699 | Passed |
+| `e9480fa3` | 25308 | `server-zones` | 8 | 17,637 | Passed |
+| `e9480fa3` | 12174 | `zones` | 5 | 9,114 | **Failed**. A node was unready for a minute (find 5) |
+| `e9480fa3` | 3321 | `flood` | 8 | 2,153 | Passed |
+| `e9480fa3` | 20132 | The loads `changes` and `rules` for 80 s, under `kill`, `pause`, `killall`, `partition`, `reshape` and `majority` | 5, beside `flood` | 4,100 | Passed |
+| `e9480fa3` | 7907 | `upgrade` | 5 | 10,608 | Passed |
+
+`servers` and `upgrade` were repeated on later commits once their cores were free. `first` and the whole of `changes` were not, so neither has passed with its deadlines.
+The runs `later`, `hubs`, `bench`, `rollback`, `tables`, `grants`, `byhand`, `cursors`, `power`, `bucket`, `cold`, `mqtt`, the four starved ones and the scenarios were not made.
+
+## Finds
+
+1. **Starved nodes refuse late.** The promises allow that, and these runs say nothing about deadlines. Of the 100 late replies that a run lists, the harness itself had stalled during 87 in `servers`, 99 in `upgrade` and all in the other two.
+   `changes` and `first` failed in the same seconds, on different cores. The `72000` and the `58000` of `upgrade` came when a node had stood still for over a second.
+   The `58000` of `servers` came from two nodes that had just restarted. That fits the rule for a node that does not know a range, which takes a second's silence of the meta range for evidence.
+2. **Young snapshots get `72000` after reboots**, as in the earlier releases. All three, and the six of a developer's run, fell in a fault that rebooted several nodes at once. Marks are not synced, so no voter can tell whether one had passed a write.
+   The promises allow it and the judge does not, so `machines` keeps failing. The earlier check's `72000` after a plain pause did not come back.
+3. **Racing upserts got `40003` after 2.13 and 2.16 s**, while two voters' syncs took 300 ms. That has the shape of the earlier check's third find.
+4. **A query of the whole fleet waited for a server whose messages took 700 ms.** Such a read is heavy and so never hedged, which is a known issue. Its node logged 53 ms for closing, which is `heavyPark`, and 705 ms for the network.
+5. **A merge kept a returned zone's node unready**, which is [a known issue](bugs/a-merge-kept-a-returned-node-unready.md). The range was ordered to move for a merge just as the zone came back, and got that zone's voter 60.3 s later. That is `HoldAfterOrder`. Twelve other ranges had theirs within 6 s.
+
+## By hand
+
+Feeds of rows, readings and texts, and refreshed views, were replayed and compared with their tables after each step. The steps were late, repeated, overwritten, backfilled and deleted readings, a reorder window, splits, roll-ups, retention, expiry of positions,
+cascades, savepoints, `TRUNCATE`, `ALTER`, `RENAME`, limits to plants, grants, backup and restore, `shoal recover`, and a half-upgraded cluster. Each of 170 alarms came once, through ten kills and pauses of the node that refreshed them.
+
+Constraints met `COPY`, import, restore, recovery and the upgrade. Up to seven sessions raced over unique values, checks and foreign keys, beside `REINDEX`, `TRUNCATE` and changes of type, and 3,400 snapshots were audited.
+About 200 random schemas, with 150 statements each, were compared with PostgreSQL. No index missed a row, and no stored row broke a constraint. These smaller things were found. The first and fourth, and those of `ON CONFLICT` and `SET DEFAULT`, have since been fixed, which this check did not try again.
+
+| Feature | Find |
+| --- | --- |
+| Feeds | After `ADD COLUMN`, an update that changes nothing shows as a change |
+| Feeds | `shoal restore --table` ends the positions of the refreshed views over that table, with `72000` |
+| Feeds | A position does not name its plants, so one that was given for other plants is taken |
+| Views | The `42501` for a refreshed view says that it has no device key, even if it has one |
+| Constraints | `ON CONFLICT` does not hold a proposed row to `CHECK` if that row conflicts. PostgreSQL refuses it |
+| Constraints | A parent's key that changes to an equal value of another form, as from 1 to 1.0, sets off no `ON UPDATE` |
+| Constraints | A deferred key with `SET DEFAULT` is checked at the commit, and in PostgreSQL at once |
+
+The changed judges of feeds had a second reading. That of `changes` now excuses only a position's own error, and only after reboots, so it is stricter. That of `BenchmarkAlarms` excuses only a row that one commit replaces by one with another count.
+
+## Wrong guesses
+
+- `ReliesOn` spares mutations that have old values, and a parent's deletion relies on its snapshot. So a child that a mark had passed seemed able to outlive its parent after reboots. A load for just that found no orphan in ten faults: `expectVersions` drops those values before the commit.
+- One audit counted an orphan. It had asked `k NOT IN (SELECT ...)`, which is true of a NULL when the parents' table is empty. With that mended, the same load met six such moments and no orphan.
+- Tests by hand on the cores of a run starve it. With them, `servers` had a p99 of 1.8 s between faults, and took 17 minutes.
+
+## The earlier check of this release
+
+It ended at `13cb4847`, with two runs at a time on four cores each. It lost no write and had no wrong answer either. Its second find has since been fixed.
+
+### What it added to the promises
 
 The list of [the last check](independent-check-0.5.0.md) stands. These promises are new or changed.
 
@@ -26,7 +114,7 @@ Compared with `9f7c1dcd`, the page of promises is weaker in two places, and both
 And a voter that has stood still for a second may end a young snapshot (find 2). Its five assumptions are those of the review, and it has no other new exception.
 The known issues do list wrong answers and kept data, which the round was meant to end. One of them, a `COPY` that is paused after its last check of the deadline, is an exception to the promise of deadlines.
 
-## Every run that was begun
+### Every run that was begun
 
 Each had a fresh seed, and a name is that of a standard run. `734ae6b5` and `32ac3fd0` are `09da2ead` and `ebad2e05` with the new faults and load, and the same store. The runs of `13cb4847` were made after the others had stopped changing the code.
 
@@ -77,7 +165,7 @@ Each had a fresh seed, and a name is that of a standard run. `734ae6b5` and `32a
 
 The runs `hubs`, `lone`, `cold`, `mqtt`, `flood`, the four starved ones and this release's scenarios were not made.
 
-## Finds
+### Finds
 
 1. **Young snapshots get `72000` after reboots.** That is a known issue, and failed `machines` in both earlier releases. The promises allow it and the judge does not. The judge was left alone.
 2. **They now also get it after a plain pause.** Two voters were stopped for 7 s by `SIGSTOP`, and nothing restarted, though the error says so. It failed `relayed` and `first`, which 0.5.0 passed. `readTimer` doubts its memory after any gap of a second, and only the life is spared if `SIGCONT` ended that.
@@ -85,12 +173,12 @@ The runs `hubs`, `lone`, `cold`, `mqtt`, `flood`, the four starved ones and this
 3. **Racing writes get `40003` after 2.2 to 2.9 s**, while two voters' syncs are slow or their node loses packets. Release 0.5.0 gave the same refusal under slow syncs. A write that meets a rival at an age of 1.45 s counts as one of many steps, whatever took that time:
    in run 15129 it had waited 1 s for the clock and 0.6 s for the network. That cause is from reading the code and the node's log. The known issue has the mechanism, but speaks only of time lost to other writers.
 
-## Wrong guesses
+### Wrong guesses
 
 - The first `rollback` passed on 0.5.0, which is known to lose writes. A copied folder has new inodes, so the node saw that it was a copy, as it would not with a real image. It now starts with `--trust-files`. A fault proves nothing until a broken build has failed it.
 - `wipe` beside `release` leaves a dead member of the older release. Finalizing is then refused, as documented, and the judge takes that for a violation. The run was repeated with `olddisk`.
 
-## The second reading of the merged harness
+### The second reading of the merged harness
 
 Every line of `9f7c1dcd`'s `checker/` outside its tests was compared with the merged packages, by its tokens, without the names of packages and the case of names. The 550 lines that had no twin, and their replacements, were read,
 as were the changes to the scenarios' nodes, faults, replies, verdicts and benchmark, and the simulation's check. They agree with [the inventory](one-harness.md): no load, fault, judge or limit is gone or looser.

@@ -4,6 +4,6 @@
 
 **How it showed.** In one of two runs of the checker's `zones`, a node stayed unready for over a minute after its zone had returned.
 
-**Cause,** by reading. A merge's `HoldAfterOrder` also holds up `moveForZones`.
+**Cause.** A merge's `HoldAfterOrder` also holds up `moveForZones`. In a later run, the move for the zone came 60.3 s after that for the merge.
 
-**Open.** No fix was tried, and only that run shows it.
+**Open.** No fix was tried, and only `zones` shows it.
