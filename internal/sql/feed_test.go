@@ -215,6 +215,21 @@ func TestAFeedObeysPlantsAndGrants(t *testing.T) {
 	same(t, "1|1", rules.next())
 }
 
+func TestAPositionServesNoPlantsThatItHasNotCovered(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must(ordersWithFeed + "; CREATE USER ann PASSWORD 'a long password' IN ROLE read; SELECT shoal.limit_to_plants('ann', '{p2}')")
+	whole, one, limited := follow(t, s, "orders", ""), follow(t, s, "orders", ", plant => 'p1'"), follow(t, c.SessionOf(t, "ann"), "orders", "")
+	s.Must("SELECT * FROM shoal.changes('orders', after => " + whole.position + ", plant => 'p2')")
+	for _, others := range []string{"", ", plant => 'p2'"} {
+		_, err := s.Run("SELECT * FROM shoal.changes('orders', after => " + one.position + others + ")")
+		expectCode(t, err, "72000")
+	}
+	s.Must("SELECT shoal.limit_to_plants('ann', '{p1,p2}')")
+	_, err := limited.try()
+	expectCode(t, err, "72000")
+}
+
 // waitInVain has act run once a call has found nothing, and returns what that call then gives.
 func waitInVain(t *testing.T, c *sqltest.Cluster, f *follower, act func()) (*sqltest.Result, error) {
 	before, done := c.Snapshots.Load(), make(chan struct{})

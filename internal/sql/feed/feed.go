@@ -29,13 +29,18 @@ type Feed struct {
 	// Plants is nil for all.
 	Plants catalog.Plants
 	// tag ends its positions. No other feed has it, nor this one once it may have missed a change.
-	tag uint32
+	// A position of all plants, which has wholeTag, is also good for some.
+	tag, wholeTag uint32
 }
 
 // Of returns the feed of a table in a catalog.
 func Of(c *catalog.Catalog, table *catalog.Table, plants catalog.Plants) Feed {
 	identity := wire.AppendInt(wire.AppendInt(wire.AppendUint(nil, table.ID), table.Feed.Since), c.FeedsRestarted)
-	return Feed{table, plants, max(crc32.ChecksumIEEE(identity), 1)}
+	whole := crc32.ChecksumIEEE(identity)
+	for _, plant := range plants {
+		identity = wire.AppendBytes(identity, plant)
+	}
+	return Feed{table, plants, max(crc32.ChecksumIEEE(identity), 1), max(whole, 1)}
 }
 
 // Position says that a reader has all the changes up to Stamp, as a snapshot at ReadAt showed them. The zero Position has none.
@@ -62,7 +67,7 @@ func (f Feed) Parse(text string) (Position, error) {
 		err := sqlstate.Errorf(pgerrcode.InvalidParameterValue, "%.80q is not a position", text)
 		err.Hint = "Give the position of the last row that shoal.changes returned, NULL to start with the present rows, or 'now' to start without them."
 		return p, err
-	case given.tag != f.tag:
+	case given.tag != f.tag && given.tag != f.wholeTag:
 		return p, f.errEnded()
 	default:
 		return p, nil
@@ -77,14 +82,14 @@ func errDoubted() error {
 
 func (f Feed) errEnded() error {
 	err := sqlstate.Errorf(sqlstate.SnapshotTooOld, "the position is not of the present feed of %q", f.Table.Name)
-	err.Detail = "It is of another table, or this one has since been truncated, replaced, restored or recovered, or had its feed turned off."
+	err.Detail = "It is of another table or of other plants, or this table has since been truncated, replaced, restored or recovered, or had its feed turned off."
 	err.Hint = startAgain
 	return err
 }
 
 // checkOn fails unless a catalog has the feed.
 func (f Feed) checkOn(c *catalog.Catalog) error {
-	if table := c.TableByID(f.Table.ID); table == nil || !table.Feed.IsOn() || Of(c, table, nil).tag != f.tag {
+	if table := c.TableByID(f.Table.ID); table == nil || !table.Feed.IsOn() || Of(c, table, nil).tag != f.wholeTag {
 		return f.errEnded()
 	}
 	return nil

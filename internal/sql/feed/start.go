@@ -11,7 +11,7 @@ import (
 // IsStarted reports whether a snapshot with some catalog can give the feed's first position. One of rows starts with its
 // definition. One of readings starts once every range has been told to log them, which its first reader sees to.
 func (f Feed) IsStarted(c *catalog.Catalog) bool {
-	return f.Table.Kind != catalog.SeriesTable || c.FeedExpiries[f.Table.ID].Started == f.tag
+	return f.Table.Kind != catalog.SeriesTable || c.FeedExpiries[f.Table.ID].Started == f.wholeTag
 }
 
 // Start makes IsStarted hold for later snapshots, unless the feed ends first. c is a stored catalog that has the feed.
@@ -23,7 +23,7 @@ func (f Feed) Start(ctx context.Context, writer backend.Writer, schema backend.S
 		if err := f.checkOn(c); err != nil {
 			return err
 		}
-		c.NoteFeedStarted(f.Table.ID, f.tag)
+		c.NoteFeedStarted(f.Table.ID, f.wholeTag)
 		return nil
 	})
 }

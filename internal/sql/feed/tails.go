@@ -56,7 +56,7 @@ type waiter struct {
 }
 
 func (f Feed) key() tailKey {
-	return tailKey{f.Table.ID, f.tag, strings.Join(f.Plants, "\x00"), f.Plants == nil}
+	return tailKey{f.Table.ID, f.wholeTag, strings.Join(f.Plants, "\x00"), f.Plants == nil}
 }
 
 // Await is Feed.Read, except that it waits for some time for there to be changes. The page may be of a later snapshot.
