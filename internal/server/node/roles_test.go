@@ -32,7 +32,8 @@ func startWithHubs(t *testing.T, adjust ...func(*node.Config)) (c *nodetest.Clus
 				hubs = append(hubs, slot)
 			}
 		}
-		if len(hubs) > nodes/2 {
+		// While one is being replaced, it may have heard of that before its successor.
+		if len(hubs) < 3 || len(hubs) > nodes/2 {
 			return fmt.Errorf("%d nodes have no hubs", len(hubs))
 		}
 		return nil
