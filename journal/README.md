@@ -7,7 +7,7 @@ here are from the time of each decision. Packages have the names that they had t
 
 - [What other range-sharded stores do, and what Shoal takes](00-prior-art.md)
 - [The baseline](baseline.md)
-- The figures of [0.1.0](figures-0.1.0.md), [0.2.0](figures-0.2.0.md) and [0.4.0](figures-0.4.0.md)
+- The figures of [0.1.0](figures-0.1.0.md), [0.2.0](figures-0.2.0.md), [0.4.0](figures-0.4.0.md) and [0.6.0](figures-0.6.0.md)
 - [Bottlenecks, in the order that they were found](bottlenecks.md)
 - [What broke first at each size](scale.md)
 - [What an hour shows that three minutes do not](soak.md)
