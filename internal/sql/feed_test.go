@@ -228,6 +228,11 @@ func TestAPositionServesNoPlantsThatItHasNotCovered(t *testing.T) {
 	s.Must("SELECT shoal.limit_to_plants('ann', '{p1,p2}')")
 	_, err := limited.try()
 	expectCode(t, err, "72000")
+	s.Must("SELECT shoal.limit_to_plants('ann', '{}')")
+	limited = follow(t, limited.Session, "orders", "")
+	s.Must("SELECT shoal.limit_to_plants('ann', '{p1}')")
+	_, err = limited.try()
+	expectCode(t, err, "72000")
 }
 
 // waitInVain has act run once a call has found nothing, and returns what that call then gives.

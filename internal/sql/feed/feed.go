@@ -37,6 +37,9 @@ type Feed struct {
 func Of(c *catalog.Catalog, table *catalog.Table, plants catalog.Plants) Feed {
 	identity := wire.AppendInt(wire.AppendInt(wire.AppendUint(nil, table.ID), table.Feed.Since), c.FeedsRestarted)
 	whole := crc32.ChecksumIEEE(identity)
+	if plants != nil {
+		identity = wire.AppendUint(identity, len(plants))
+	}
 	for _, plant := range plants {
 		identity = wire.AppendBytes(identity, plant)
 	}
