@@ -71,8 +71,11 @@ func TestBuiltInWorkloadsGetRightAnswers(t *testing.T) {
 	for _, name := range workload.Names() {
 		t.Run(name, func(t *testing.T) {
 			config := smallRun(t, cluster, name)
-			if config.Workload.Dashboards.QueriesPerSecond == 0 {
+			if rate := config.Workload.Dashboards.QueriesPerSecond * config.Scale; rate == 0 {
 				config.QueryRates = []float64{200}
+			} else if rate < 150 {
+				// Queries arrive at random, several at once, so two seconds can have under a hundred.
+				config.Duration *= 2
 			}
 			result, err := bench.Run(t.Context(), config)
 			expectRight(t, result, err)
