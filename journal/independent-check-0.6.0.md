@@ -51,6 +51,7 @@ Each had a fresh seed. *Shared* means that the project's whole test suite ran on
 
 `servers` and `upgrade` were repeated on later commits once their cores were free. `first` and the whole of `changes` were not, so neither has passed with its deadlines.
 The runs `later`, `hubs`, `bench`, `rollback`, `tables`, `grants`, `byhand`, `cursors`, `power`, `bucket`, `cold`, `mqtt`, the four starved ones and the scenarios were not made.
+Some of these runs were made [after the last fixes](#after-the-last-fixes).
 
 ## Finds
 
@@ -88,6 +89,24 @@ The changed judges of feeds had a second reading. That of `changes` now excuses 
 - `ReliesOn` spares mutations that have old values, and a parent's deletion relies on its snapshot. So a child that a mark had passed seemed able to outlive its parent after reboots. A load for just that found no orphan in ten faults: `expectVersions` drops those values before the commit.
 - One audit counted an orphan. It had asked `k NOT IN (SELECT ...)`, which is true of a NULL when the parents' table is empty. With that mended, the same load met six such moments and no orphan.
 - Tests by hand on the cores of a run starve it. With them, `servers` had a p99 of 1.8 s between faults, and took 17 minutes.
+
+## After the last fixes
+
+Another tester made these runs on `f4c77ac7`, two at a time, each with a fresh seed and six cores of its own. The test suite used the other cores and the same disk.
+
+| Seed | Run | Answers | Result |
+| --- | --- | --- | --- |
+| 24495 | `power` | 10,012 | Passed |
+| 27455 | `rollback` | 7,327 | Passed |
+| 12045 | `first` | 117,729 | Passed |
+| 27253 | `changes` | 13,888 | **Failed**. One `58000` after 2.85 s |
+| 5447 | `tables` | 16,142 | Passed |
+| 3536 | `hubs` | None judged | **No verdict**. Its load of 4 minutes was still going after nearly 8, and it was stopped for lack of time. Why it overran was not traced |
+
+- **A feed's call that waits can be refused late.** This one had a `wait` of at most 200 ms, and met the fault `chain`. Its node's other statements waited about 1.35 s for the clock, and then 1.5 s for a range.
+  `Tails.poll` reads under a context of its own, so the 2 s start again. That cause is from the code and the node's log, and was not reproduced. It breaks the promise of refusals, and is a known issue, not fixed.
+- **A reader who was limited to no plants got a wrong feed.** That was found by reading `f4c77ac7`, and shown by hand. An empty list gave the whole feed's tag, so the position outlived a wider limit, and the reader was told to remove a row that it never had.
+  From a list of one plant it got `72000`, as it should. `5aca4385` fixes it and adds the case to the test. No run above has that commit.
 
 ## The earlier check of this release
 
