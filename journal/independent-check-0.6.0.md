@@ -101,7 +101,7 @@ Another tester made these runs on `f4c77ac7`, two at a time, each with a fresh s
 | 12045 | `first` | 117,729 | Passed |
 | 27253 | `changes` | 13,888 | **Failed**. One `58000` after 2.85 s |
 | 5447 | `tables` | 16,142 | Passed |
-| 3536 | `hubs` | None judged | **No verdict**. Its load of 4 minutes was still going after nearly 8, and it was stopped for lack of time. Why it overran was not traced |
+| 3536 | `hubs` | 63,620 | **Failed**. One commit of unknown outcome replied after 3.83 s, while the harness itself had stalled. It was not traced further. Its 28 faults took over 7 minutes, and the run was interrupted about when it gave its verdict, so its last audits may be incomplete |
 
 - **A feed's call that waits can be refused late.** This one had a `wait` of at most 200 ms, and met the fault `chain`. Its node's other statements waited about 1.35 s for the clock, and then 1.5 s for a range.
   `Tails.poll` reads under a context of its own, so the 2 s start again. That cause is from the code and the node's log, and was not reproduced. It breaks the promise of refusals, and is a known issue, not fixed.
