@@ -3,7 +3,6 @@ package console_test
 import (
 	"bufio"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 
 	"shoal/internal/tests/tier"
 	"shoal/internal/tools/cli/clitest"
+	"shoal/internal/tools/local"
 )
 
 func TestMain(m *testing.M) { clitest.Main(m) }
@@ -38,10 +38,10 @@ func TestTheGuideLeadsToAChart(t *testing.T) {
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(guide, -1) {
 		script += string(block[1])
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	port, release, err := local.ClaimPorts(1)
 	check(err)
-	script = strings.ReplaceAll(script, "1883", fmt.Sprint(listener.Addr().(*net.TCPAddr).Port))
-	check(listener.Close())
+	defer release()
+	script = strings.ReplaceAll(script, "1883", fmt.Sprint(port))
 	check(os.Symlink(clitest.Program(t), filepath.Join(dir, "shoal")))
 
 	// The shell stays until its input ends.

@@ -3,8 +3,6 @@ package difftest
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"os/user"
@@ -16,6 +14,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"shoal/internal/system/loopback"
 )
 
 // startPostgres runs a new PostgreSQL server on loopback until the test ends, and
@@ -40,9 +40,7 @@ func startPostgres(t testing.TB) string {
 	if output, err := command("initdb", "--locale=C", "--lc-ctype=C.UTF-8", "--encoding=UTF8", "--auth=trust", "--username=admin", "--no-sync").CombinedOutput(); err != nil {
 		t.Fatalf("initdb: %v\n%s", err, output)
 	}
-	// On a shared address, another program could take the port before the server does.
-	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254))
-	port := freePort(t, host)
+	host, port := loopback.Host(t), "7400"
 	server := command("postgres", "-h", host, "-p", port, "-k", "", "-F", "-c", "timezone=UTC", "-c", "jit=off")
 	must(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() }) // it reports the signal that ended it
@@ -74,15 +72,6 @@ func unprivileged(t testing.TB, dir string) *syscall.Credential {
 	must(t, err)
 	must(t, os.Chown(dir, uid, gid))
 	return &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
-}
-
-func freePort(t testing.TB, host string) string {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", host+":0")
-	must(t, err)
-	_, port, err := net.SplitHostPort(listener.Addr().String())
-	must(t, err)
-	must(t, listener.Close())
-	return port
 }
 
 func must(t testing.TB, err error) {

@@ -140,7 +140,10 @@ func (s *Segment) resize(size int) error {
 // Close leaves the bytes for the folder's next user.
 func (s *Segment) Close() error { return errors.Join(unix.Munmap(s.data), s.closeFiles()) }
 
-func (s *Segment) closeFiles() error { return errors.Join(s.file.Close(), s.lock.Close()) }
+// closeFiles unlocks first, since a child that was just forked shares the lock until its exec.
+func (s *Segment) closeFiles() error {
+	return errors.Join(unix.Flock(int(s.lock.Fd()), unix.LOCK_UN), s.file.Close(), s.lock.Close())
+}
 
 // Detach is Close for bytes that may still be in use. Their addresses stay valid, as zeros that nobody shares.
 func (s *Segment) Detach() error {

@@ -17,6 +17,7 @@ import (
 
 	"shoal/internal/tools/cli/clitest"
 	"shoal/internal/tools/client"
+	"shoal/internal/tools/local"
 )
 
 func TestMain(m *testing.M) { clitest.Main(m) }
@@ -61,9 +62,17 @@ func runLocal(t *testing.T, dir string, flags ...string) *cluster {
 	return runLocalOf(t, clitest.Program(t), dir, flags...)
 }
 
+// basePort keeps the ports of ten nodes from other tests, also while their cluster is stopped.
+func basePort(t *testing.T) string {
+	first, release, err := local.ClaimPorts(30)
+	check(t, err)
+	t.Cleanup(release)
+	return fmt.Sprint(first)
+}
+
 func runLocalOf(t *testing.T, program, dir string, flags ...string) *cluster {
 	t.Helper()
-	c := &cluster{process: exec.Command(program, append([]string{"local", "--dir", dir, "--base-port", "0"}, flags...)...)}
+	c := &cluster{process: exec.Command(program, append([]string{"local", "--dir", dir, "--base-port", basePort(t)}, flags...)...)}
 	c.process.Stderr = t.Output()
 	output, err := c.process.StdoutPipe()
 	check(t, err)

@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"shoal/internal/system/loopback"
 	"shoal/internal/tools/cli/clitest"
 )
 
@@ -36,7 +36,7 @@ func mustShoal(t *testing.T, args ...string) string {
 
 // TestDeploymentAsDocumented follows docs/operate/deploy.md, with a loopback address for each machine.
 func TestDeploymentAsDocumented(t *testing.T) {
-	dir, network := t.TempDir(), fmt.Sprintf("127.%d.%d.", 1+rand.N(254), rand.N(256))
+	dir, network := t.TempDir(), loopback.Network(t)
 	path := func(name string) string { return filepath.Join(dir, name) }
 	hosts := []string{network + "1", network + "2", network + "3"}
 	mustShoal(t, "init", "--keys", path("keys"), "--hosts", hosts[0]+","+hosts[1])

@@ -2,7 +2,6 @@ package acceptance
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/network/pki"
+	"shoal/internal/system/loopback"
 	"shoal/internal/tests/tier"
 	"shoal/internal/tools/cli/clitest"
 )
@@ -32,7 +32,7 @@ func newSite(t *testing.T) *site {
 }
 
 // renumber gives every machine a new address.
-func (s *site) renumber() { s.network = fmt.Sprintf("127.%d.%d.", 1+rand.N(254), rand.N(256)) }
+func (s *site) renumber() { s.network = loopback.Network(s.t) }
 
 func (s *site) keys() string { return filepath.Join(s.dir, "keys") }
 

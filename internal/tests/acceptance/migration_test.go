@@ -19,7 +19,7 @@ import (
 
 // runFor starts a cluster, and kills all its processes after a time. It reports whether the cluster was ready by then.
 func runFor(t *testing.T, dir string, life time.Duration) (ready bool) {
-	process := exec.Command(clitest.Program(t), "local", "--dir", dir, "--base-port", "0", "--nodes", "4")
+	process := exec.Command(clitest.Program(t), "local", "--dir", dir, "--base-port", basePort(t), "--nodes", "4")
 	process.Stderr, process.SysProcAttr = t.Output(), &syscall.SysProcAttr{Setpgid: true}
 	output, err := process.StdoutPipe()
 	check(t, err)

@@ -186,9 +186,10 @@ func (c *Cluster) Stop() {
 	for _, p := range running {
 		<-p.exited
 	}
-	if c.layout != nil {
+	if c.layout != nil && c.layout.releasePorts != nil {
 		c.layout.releasePorts()
 	}
+	_ = syscall.Flock(int(c.lock.Fd()), syscall.LOCK_UN) // A child that was just forked shares the lock until its exec.
 	c.lock.Close()
 }
 

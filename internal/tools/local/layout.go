@@ -6,15 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"net/url"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,10 +32,6 @@ const (
 	portsPerNode = 3
 	// joinAddresses is how many nodes each one can join through.
 	joinAddresses = 7
-	// Free ports are sought below the range for outgoing connections, one of which could take
-	// a port while its node is down. That starts at 32,768, or on some machines at 16,384.
-	lowestFreePort, highestFreePort = 8_000, 16_384
-	freePortTries                   = 50
 )
 
 // anchorsDir is the folder, in a cluster's own, that holds its nodes' anchors.
@@ -56,7 +49,8 @@ type layout struct {
 	Nodes    int `json:"nodes"`
 	Zones    int `json:"zones"`
 	config   Config
-	claims   []net.PacketConn
+	// releasePorts is nil unless the ports were sought.
+	releasePorts func()
 }
 
 const layoutFormat = 1
@@ -85,55 +79,13 @@ func newLayout(config Config) (*layout, error) {
 	return l, file.Write(text)
 }
 
-func (l *layout) findPorts() error {
+func (l *layout) findPorts() (err error) {
 	if l.BasePort != 0 {
-		return l.checkPorts()
+		return checkPorts(l.BasePort, l.Nodes*portsPerNode)
 	}
-	for range freePortTries {
-		l.BasePort = lowestFreePort + rand.IntN(max(1, highestFreePort-lowestFreePort-l.Nodes*portsPerNode))
-		if l.claimPorts() && l.checkPorts() == nil {
-			return nil
-		}
-		l.releasePorts()
-	}
-	return fmt.Errorf("found no %d free ports in a row; choose them with --base-port", l.Nodes*portsPerNode)
+	l.BasePort, l.releasePorts, err = ClaimPorts(l.Nodes * portsPerNode)
+	return err
 }
-
-// claimPorts holds the UDP ports with the same numbers. That keeps other clusters which
-// seek free ports away while a node is starting or is down.
-func (l *layout) claimPorts() bool {
-	for port := l.BasePort; port < l.BasePort+l.Nodes*portsPerNode; port++ {
-		claim, err := net.ListenPacket("udp", loopback(port))
-		if err != nil {
-			return false
-		}
-		l.claims = append(l.claims, claim)
-	}
-	return true
-}
-
-func (l *layout) releasePorts() {
-	for _, claim := range l.claims {
-		claim.Close()
-	}
-	l.claims = nil
-}
-
-func (l *layout) checkPorts() error {
-	// A child that is forked meanwhile would hold a listener until its exec.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	for port := l.BasePort; port < l.BasePort+l.Nodes*portsPerNode; port++ {
-		listener, err := net.Listen("tcp", loopback(port))
-		if err != nil {
-			return fmt.Errorf("%w; stop what uses port %d, or give a new cluster another --base-port", err, port)
-		}
-		listener.Close()
-	}
-	return nil
-}
-
-func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
 func (l *layout) keysDir() string { return filepath.Join(l.config.Dir, "keys") }
 

@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/control/recovery"
 	"shoal/internal/network/transport"
+	"shoal/internal/system/loopback"
 	"shoal/internal/values/topology"
 )
 
@@ -32,6 +33,7 @@ func (c *Cluster) Vouch(slots ...int) {
 func (c *Cluster) Silence(i int) (end func()) {
 	c.t.Helper()
 	address := netip.MustParseAddrPort(c.slots[i].config.Listen.Peer)
+	loopback.AwaitClosed(c.t, address.String())
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	c.check(err)
 	c.check(unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))

@@ -10,8 +10,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"net"
 	"net/url"
 	"testing"
 	"time"
@@ -24,6 +22,7 @@ import (
 	"shoal/internal/server/node"
 	"shoal/internal/storage/wal"
 	"shoal/internal/system/fault"
+	"shoal/internal/system/loopback"
 	"shoal/internal/values/topology"
 )
 
@@ -37,9 +36,7 @@ type Cluster struct {
 	// WrapDisk, if set, lies between each node that starts from then on and its disk.
 	WrapDisk func(vfs.FS) vfs.FS
 
-	t testing.TB
-	// host is a loopback address of the cluster's own. On a shared one, any connection
-	// could take the port of a node that is down.
+	t       testing.TB
 	host    string
 	keysDir string
 	adjust  []func(*node.Config)
@@ -60,7 +57,7 @@ type slot struct {
 func Start(t testing.TB, nodes int, adjust ...func(*node.Config)) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, keysDir: t.TempDir(), adjust: adjust}
-	c.host = fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254))
+	c.host = loopback.Host(t)
 	var err error
 	c.Keys, err = pki.Init(c.keysDir, []string{c.host})
 	c.check(err)
@@ -90,7 +87,7 @@ func (c *Cluster) Add() int {
 	c.t.Helper()
 	i := len(c.slots)
 	s := &slot{disk: vfs.NewCrashableMem(), config: node.Config{
-		Dir: "node", KeysDir: c.keysDir, Listen: c.freeAddresses(),
+		Dir: "node", KeysDir: c.keysDir, Listen: c.addresses(i),
 		Machine: fmt.Sprint("machine", i), Faults: new(fault.Injector), Env: func(string) string { return "" },
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}}
@@ -102,26 +99,9 @@ func (c *Cluster) Add() int {
 	return i
 }
 
-// freeAddresses returns ports that no slot has. The system may offer those of a node that is down.
-func (c *Cluster) freeAddresses() node.Addresses {
-	c.t.Helper()
-	taken := map[string]bool{}
-	for _, s := range c.slots {
-		own := s.config.Listen
-		taken[own.Peer], taken[own.SQL], taken[own.HTTP] = true, true, true
-	}
-	next := func() string {
-		for {
-			listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", c.host+":0")
-			c.check(err)
-			c.check(listener.Close())
-			if address := listener.Addr().String(); !taken[address] {
-				taken[address] = true
-				return address
-			}
-		}
-	}
-	return node.Addresses{Peer: next(), SQL: next(), HTTP: next()}
+func (c *Cluster) addresses(slot int) node.Addresses {
+	address := func(i int) string { return fmt.Sprint(c.host, ":", 7400+3*slot+i) }
+	return node.Addresses{SQL: address(0), HTTP: address(1), Peer: address(2)}
 }
 
 // Restart starts the node of a slot that is down, on the same ports.
@@ -140,12 +120,12 @@ func (c *Cluster) Restart(i int) {
 			s.config.Join = append(s.config.Join, other.config.Listen.Peer)
 		}
 	}
+	loopback.AwaitClosed(c.t, s.config.Listen.Peer, s.config.Listen.SQL, s.config.Listen.HTTP)
 	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 	defer cancel()
 	var err error
 	s.node, err = node.Start(ctx, s.config)
 	c.check(err)
-	s.config.Listen = s.node.Addresses()
 }
 
 // Stop stops a node gracefully.

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/http/httptest"
 	"os"
@@ -17,6 +16,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"shoal/internal/system/loopback"
 )
 
 const (
@@ -42,7 +43,7 @@ func Start(t testing.TB) *Server {
 	if _, err := exec.LookPath("weed"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("SeaweedFS is not installed; see .ci/install-s3")
 	}
-	host, dir := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254)), t.TempDir()
+	host, dir := loopback.Host(t), t.TempDir()
 	users := fmt.Sprintf(`{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin"]}]}`, accessKey, secretKey)
 	if err := os.WriteFile(filepath.Join(dir, "users.json"), []byte(users), 0o600); err != nil {
 		t.Fatal(err)

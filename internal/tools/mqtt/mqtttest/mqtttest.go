@@ -16,6 +16,8 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
+
+	"shoal/internal/system/loopback"
 )
 
 // Broker is a Mosquitto that keeps its sessions on disk.
@@ -30,11 +32,11 @@ type Broker struct {
 // Start runs a broker until the test ends. Each of settings is a further line of its configuration.
 func Start(t testing.TB, settings ...string) *Broker {
 	t.Helper()
-	host, dir := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254)), t.TempDir()
-	b := &Broker{Address: host + ":18830", t: t, config: filepath.Join(dir, "mosquitto.conf")}
+	host, dir := loopback.Host(t), t.TempDir()
+	b := &Broker{Address: host + ":7400", t: t, config: filepath.Join(dir, "mosquitto.conf")}
 	self, err := user.Current()
 	b.check(err)
-	b.check(os.WriteFile(b.config, fmt.Appendf(nil, "listener 18830 %s\nuser %s\nallow_anonymous true\nmax_queued_messages 0\nset_tcp_nodelay true\npersistence true\npersistence_location %s/\nlog_type error\n%s\n",
+	b.check(os.WriteFile(b.config, fmt.Appendf(nil, "listener 7400 %s\nuser %s\nallow_anonymous true\nmax_queued_messages 0\nset_tcp_nodelay true\npersistence true\npersistence_location %s/\nlog_type error\n%s\n",
 		host, self.Username, dir, strings.Join(settings, "\n")), 0o600))
 	t.Cleanup(b.Stop)
 	b.Restart()
