@@ -22,6 +22,8 @@ type schedule struct {
 	copied     []byte
 	// unseen says that its whole machine is rolled back, so that nothing shows it.
 	unseen bool
+	// timetables gives every node a seat, and those that use relays three of them.
+	timetables bool
 }
 
 func (s *schedule) startRead(n *testNode) {
@@ -92,6 +94,11 @@ func (s *schedule) step() {
 		n.cutOff = dice < 13
 	case dice < 35:
 		n.clock.Raise(0, s.finished.version+1)
+	case dice < 40 && s.timetables:
+		n.clock.UseSeat(Seat{Nth: int(n.id), Of: 40})
+		if n.id > 3 {
+			n.clock.UseRelays([]topology.NodeID{n.id - 1, n.id - 2, n.id - 3})
+		}
 	case dice < 40 && n.id > 2:
 		n.clock.UseRelays([]topology.NodeID{n.id - 1, n.id - 2}[:s.random.IntN(3)])
 	case dice < 45:
@@ -102,10 +109,14 @@ func (s *schedule) step() {
 	s.run(s.upTo(6 * time.Millisecond))
 }
 
-func TestReadsNeverGoBack(t *testing.T) {
+func TestReadsNeverGoBack(t *testing.T) { testReadsNeverGoBack(t, false) }
+
+func TestReadsByTimetablesNeverGoBack(t *testing.T) { testReadsNeverGoBack(t, true) }
+
+func testReadsNeverGoBack(t *testing.T, timetables bool) {
 	for seed := range tier.Seeds[uint64](200) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
-			s := &schedule{world: newWorld(t, seed, 6, 1, 2, 3), unseen: seed >= 100}
+			s := &schedule{world: newWorld(t, seed, 6, 1, 2, 3), unseen: seed >= 100, timetables: timetables}
 			s.loss, s.maxDelay, s.forgetting = s.random.Float64()/4, s.upTo(20*time.Millisecond)+1, s.nodes[seed%3]
 			for _, n := range s.nodes {
 				n.speed, n.syncTime = 0.3+2.7*s.random.Float64(), s.upTo(40*time.Millisecond)
@@ -345,7 +356,7 @@ func TestAGuessOfTheTimeIsNotEarlyHoweverSlowTheRelay(t *testing.T) {
 	w.node(5).crash()
 	w.node(5).start()
 	// A node with three relays never asks the keepers.
-	w.node(5).clock.UseRelays([]topology.NodeID{4, 4, 4})
+	w.node(5).clock.UseRelays([]topology.NodeID{4}, 4)
 	for _, step := range []time.Duration{0, time.Hour, -time.Hour} {
 		for _, keeper := range w.nodes[:3] {
 			keeper.wallError = step
@@ -399,7 +410,7 @@ func TestKeepersThatSeldomAgreeAreNotAskedWithoutEnd(t *testing.T) {
 
 func TestDeepNodeNeverTurnsToTheKeepers(t *testing.T) {
 	w := newWorld(t, 12, 7, 1, 2, 3)
-	w.node(7).clock.UseRelays([]topology.NodeID{4, 5, 6})
+	w.node(7).clock.UseRelays([]topology.NodeID{4, 5}, 6)
 	w.node(4).cutOff, w.node(5).cutOff = true, true
 	w.mustRead(7)
 	w.node(6).cutOff = true

@@ -86,6 +86,9 @@ type message struct {
 	wall, otherWall int64
 	// sealed and forgetful describe the sender of a keeperReport.
 	sealed, forgetful bool
+	// A relay that keeps a timetable gives its period, and how long after the question came its next round was due.
+	// They come last, and only then. Release 0.5.0 ignores them.
+	period, untilDeparture time.Duration
 }
 
 func (m *message) append(dst []byte) []byte {
@@ -97,7 +100,10 @@ func (m *message) append(dst []byte) []byte {
 		dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, t.stamp), t.version), t.since)
 	}
 	dst = wire.AppendInt(wire.AppendInt(dst, m.wall), m.otherWall)
-	return wire.AppendBool(wire.AppendBool(dst, m.sealed), m.forgetful)
+	if dst = wire.AppendBool(wire.AppendBool(dst, m.sealed), m.forgetful); m.period == 0 {
+		return dst
+	}
+	return wire.AppendInt(wire.AppendInt(dst, m.period.Microseconds()), m.untilDeparture.Microseconds())
 }
 
 func decodeMessage(encoded []byte) (message, error) {
@@ -114,5 +120,8 @@ func decodeMessage(encoded []byte) (message, error) {
 		m.known[i] = tenure{value{topology.Stamp(in.Uint()), in.Uint()}, topology.Stamp(in.Uint())}
 	}
 	m.wall, m.otherWall, m.sealed, m.forgetful = in.Int(), in.Int(), in.Bool(), in.Bool()
+	if in.Len() > 0 {
+		m.period, m.untilDeparture = time.Duration(in.Int())*time.Microsecond, time.Duration(in.Int())*time.Microsecond
+	}
 	return m, in.Err()
 }

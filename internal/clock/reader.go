@@ -58,7 +58,8 @@ type answer struct {
 // served <= needed <= sent+1.
 type reader struct {
 	sent, needed, served uint64
-	sentAt, wideAt       time.Duration
+	// neededAt is when round needed was first asked for.
+	sentAt, neededAt, wideAt time.Duration
 	// quick says that the node has quickCores.
 	quick bool
 	// waitingSince is when the reader last made progress toward needed.
@@ -95,9 +96,12 @@ type reader struct {
 	// pushNow sends a round without regard to pace. lastWasPush says that round sent was such.
 	pushNow, lastWasPush bool
 
-	// relays, if any, are asked instead of the keepers, relays[relay] by preference.
-	relays []topology.NodeID
-	relay  int
+	// relays, if any, are asked instead of the keepers: the first usual of them, and without timetables relays[relay] by preference.
+	relays       []route
+	usual, relay int
+	// lateAt is when the answer to round sent is overdue, if a timetable says so.
+	lateAt time.Duration
+	timetable
 	// relaysSilentSince is when the first round went out since a relay last showed life.
 	relaysSilentSince time.Duration
 	// relayingUntil is how long this node counts as a relay.
@@ -159,6 +163,9 @@ func (r *reader) overhear(m *message) {
 // untilNextRound is Clock.Pace, after a round at the given time.
 func (r *reader) untilNextRound(last time.Duration, tempo Tempo) time.Duration {
 	least := tempo.Round()
+	if at, timed := r.departure(last + pace); timed {
+		return at - last - promptGrace
+	}
 	if stretched := r.pace(); stretched > least || len(r.relays) > 0 || stretched < pace {
 		return stretched
 	}
@@ -166,8 +173,21 @@ func (r *reader) untilNextRound(last time.Duration, tempo Tempo) time.Duration {
 	return in
 }
 
-// pacedAt returns when the next round may be sent.
-func (r *reader) pacedAt(tempo Tempo) time.Duration {
+// pacedAt returns when a round may be sent that is wanted from earliest on.
+func (r *reader) pacedAt(earliest time.Duration, tempo Tempo) time.Duration {
+	at, timed := r.departure(earliest)
+	switch {
+	case !timed:
+		return max(earliest, r.pauseEnd(tempo))
+	case r.period == 0 && (r.prompt || r.needed > r.sent && earliest-r.sentAt > 2*r.typical):
+		// No other read is likely to come before the call, and a question that waits at the relay misses none.
+		return earliest
+	}
+	return at
+}
+
+// pauseEnd is pacedAt with no timetable.
+func (r *reader) pauseEnd(tempo Tempo) time.Duration {
 	onlyPatient := r.eagerRound <= r.served && r.eagerFor <= r.reached.stamp
 	pause := r.pace()
 	if onlyPatient && tempo >= Busy {
@@ -190,7 +210,9 @@ func (r *reader) need(now time.Duration) uint64 {
 	if r.served >= r.needed {
 		r.waitingSince = now
 	}
-	r.needed = r.sent + 1
+	if r.needed <= r.sent {
+		r.needed, r.neededAt = r.sent+1, now
+	}
 	return r.needed
 }
 
@@ -252,9 +274,11 @@ func (c *Clock) nextUsualRoundAt() time.Duration {
 	case r.pushNow:
 		return c.now
 	case r.needed > r.sent:
-		return r.pacedAt(c.Tempo())
+		return r.pacedAt(r.neededAt, c.Tempo())
 	case r.served < r.needed && c.waiters.none():
 		return r.sentAt + maxHedgeAfter
+	case r.served < r.needed && !r.lastWasWide && r.lateAt != 0:
+		return r.lateAt
 	case r.served < r.needed && !r.lastWasWide && r.lastWasPrompt:
 		return r.sentAt + c.hedgeDelay() + promptGrace
 	case r.served < r.needed && !r.lastWasWide:
@@ -269,7 +293,7 @@ func (c *Clock) nextUsualRoundAt() time.Duration {
 		next = r.sentAt + busyInterval
 	}
 	if len(c.waiters.stamps) > 0 {
-		next = min(max(r.pushedAt(c.waiters.stamps[0].stamp), r.pacedAt(c.Tempo())), r.sentAt+busyInterval)
+		next = min(r.pacedAt(r.pushedAt(c.waiters.stamps[0].stamp)-r.headStart(), c.Tempo()), r.sentAt+busyInterval)
 	}
 	return next
 }
@@ -278,11 +302,11 @@ func (c *Clock) nextUsualRoundAt() time.Duration {
 // not asked all the more.
 func (c *Clock) hedgeDelay() time.Duration {
 	r := &c.reader
-	least := hedgeAfter
+	least, pause := hedgeAfter, r.period
 	if len(r.relays) > 0 {
-		least = relayHedgeAfter
+		least, pause = relayHedgeAfter, r.relays[r.relay].period
 	}
-	return min(max(least, 2*r.typical), maxHedgeAfter)
+	return min(max(least, 2*r.typical)+pause, maxHedgeAfter)
 }
 
 func (c *Clock) sendRound() {
@@ -291,7 +315,8 @@ func (c *Clock) sendRound() {
 	if r.served < r.sent {
 		waited = c.now - r.waitingSince
 	}
-	r.sent++
+	r.sent, r.lateAt = r.sent+1, 0
+	r.planRounds(c.now)
 	c.silence.ask(c.now)
 	r.prompt, r.lastWasPrompt = false, r.prompt || r.pushNow && r.lastWasPrompt
 	r.lastWasPush = r.pushNow
@@ -306,7 +331,8 @@ func (c *Clock) sendRound() {
 	if r.lastWasWide || count(r.quickest) != c.set.majority() || c.now-r.chosenAt >= chosenFor {
 		r.choosing = cmp.Or(r.choosing, r.sent)
 	}
-	if r.choosing != 0 || c.now-r.wideAt >= wideInterval {
+	// A timetable's rounds are few, and many wait for each, so no one keeper may hold it up.
+	if r.choosing != 0 || c.now-r.wideAt >= wideInterval || r.period > 0 {
 		r.wideAt, r.lastWasWide = c.now, true
 	}
 	// This node's own keeper goes first, so that the others are pushed to its value.
@@ -336,7 +362,7 @@ func (c *Clock) dueStamp() topology.Stamp {
 // isCoarse reports whether rounds are so slow that nearly each would meet another node's push of some stamp, and need a
 // second. All nodes then push the same few stamps, whether or not they have a write.
 func (r *reader) isCoarse() bool {
-	return r.typical > coarseFrom*time.Duration(1+min(len(r.relays), 1)) && r.sentAt >= r.hurryUntil
+	return r.period > 0 || r.typical > coarseFrom*time.Duration(1+min(len(r.relays), 1)) && r.sentAt >= r.hurryUntil
 }
 
 // pushedAt returns from when a round will push a stamp that is awaited.
@@ -417,7 +443,7 @@ func (c *Clock) settle() {
 	// Where keepers seldom agree, pushes would follow each other with no pause.
 	r.pushNow = !r.lastWasPush || r.sentAt < r.hurryUntil
 	if !r.pushNow {
-		r.needed = r.sent + 1
+		r.need(c.now)
 	}
 }
 

@@ -50,6 +50,8 @@ type testNode struct {
 	diskEpoch       uint64
 	wakes, received int
 	askers          map[topology.NodeID]bool
+	// machine is nil if the node's work takes no time.
+	machine *machine
 }
 
 func newWorld(t testing.TB, seed uint64, nodes int, keepers ...topology.NodeID) *world {
@@ -127,8 +129,12 @@ func (n *testNode) WakeAfter(delay time.Duration) {
 	n.wakes++
 	wake := n.wakes
 	n.after(time.Duration(float64(delay)/n.speed)+time.Microsecond, func() {
-		if n.clock != nil && n.wakes == wake {
-			n.clock.Wake()
+		if n.wakes == wake {
+			n.work(0, func() {
+				if n.clock != nil && n.wakes == wake {
+					n.clock.Wake()
+				}
+			})
 		}
 	})
 }
@@ -142,12 +148,14 @@ func (n *testNode) Send(to topology.NodeID, message []byte) {
 			copies++
 		}
 		if n.random.Float64() >= n.loss {
-			n.after(n.sendDelay+n.upTo(n.maxDelay), func() {
-				if peer.clock != nil {
-					peer.askers[n.id] = true
-					peer.received++
-					peer.clock.Receive(n.id, message)
-				}
+			n.after(n.machine.reserve(n.now, packetCost)+n.sendDelay+n.upTo(n.maxDelay), func() {
+				peer.work(packetCost, func() {
+					if peer.clock != nil {
+						peer.askers[n.id] = true
+						peer.received++
+						peer.clock.Receive(n.id, message)
+					}
+				})
 			})
 		}
 	}

@@ -94,14 +94,17 @@ func (k *roleKeeper) plan() {
 	k.state.Store(state)
 	n.router.UseRoutes(plan.Routes)
 	n.router.SetLarge(plan.Large)
-	n.clock.UseRelays(plan.Relays)
+	n.clock.UseRelays(plan.Relays, plan.SpareRelays...)
+	if view.Catalog.ClusterVersion >= version.V7 {
+		n.clock.UseSeat(plan.Seat)
+	}
 	if k.size > roles.CrowdLimit {
 		n.meta.UseServer(k.homeServer())
 	} else {
 		n.meta.UseServer(0)
 	}
-	if plan.Servers == nil || plan.IsRelay {
-		for _, id := range plan.Relays {
+	if plan.Servers == nil {
+		for _, id := range slices.Concat(plan.Relays, plan.SpareRelays) {
 			n.router.KeepLink(id)
 		}
 	}

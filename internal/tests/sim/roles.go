@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
 	"shoal/internal/router/choose"
@@ -31,12 +32,23 @@ func (c *simulation) chooseHubs() {
 			p.routes.Servers = [][]topology.NodeID{p.feeders, others[len(others)-count:]}
 			p.routes.Holders = p.routes.Servers
 		}
-		if c.setup.patientPosts > 0 {
-			s.Post(func() { s.clock.UseRelays(p.feeders) })
+		if usual := min(count, 2); c.setup.timetables {
+			s.Post(func() { s.useTimetables(p.feeders) })
+		} else if c.setup.patientPosts > 0 {
+			s.Post(func() { s.clock.UseRelays(p.feeders[:usual], p.feeders[usual:]...) })
 		}
 		p.every = pick[topology.RangeID](c.world, 0, 1, 2)
 		s.usePlace(p)
 	}
+}
+
+// useTimetables makes half the nodes relays of a cluster so large that they keep timetables, and the others ask those.
+func (s *server) useTimetables(relays []topology.NodeID) {
+	if s.node.id%2 == 1 {
+		relays = nil
+	}
+	s.clock.UseSeat(clock.Seat{Nth: int(s.node.id), Of: 60})
+	s.clock.UseRelays(relays)
 }
 
 // dropHubs leaves every node to itself, as one that reaches none of its servers would decide.

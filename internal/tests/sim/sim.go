@@ -115,6 +115,8 @@ type setup struct {
 	seals, restores bool
 	// patientPosts is the share of requests that may wait for the beat, as in a large cluster. No seed draws it.
 	patientPosts float64
+	// timetables has the clock's relays keep those. No seed draws it.
+	timetables bool
 	// tempos has nodes change their tempo, and makes most requests patient. No seed draws it.
 	tempos bool
 	// catalogPause, unless it is 0, adds a client that changes the catalog that often. No seed draws it.

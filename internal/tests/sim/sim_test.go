@@ -141,6 +141,10 @@ func TestPosts(t *testing.T) {
 	}, func(r Report) int { return r.Writes / 100 })
 }
 
+func TestTimetables(t *testing.T) {
+	playSeeds(t, 8, func(c *simulation) { c.setup.patientPosts, c.setup.hubs, c.setup.timetables = 0.5, true, true }, func(r Report) int { return r.Writes / 100 })
+}
+
 // TestTempos has nodes of every tempo side by side, whose patient clients' posts and commits wait for rounds, beats and other packets.
 // In half of the runs, replicas rest between ticks as they do on a node with thousands.
 func TestTempos(t *testing.T) {

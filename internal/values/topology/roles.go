@@ -19,8 +19,8 @@ type Team struct {
 	Zone string
 	// Servers lists those of each share. Without copies, all keys are one share. A node that replaces another takes its place in the list.
 	Servers [][]NodeID
-	// Relays batch the servers' reads of the clock. They ask Roots, or the keepers if there are none.
-	Relays, Roots []NodeID
+	// Relays batch the servers' reads of the clock. They ask the keepers.
+	Relays []NodeID
 	// RelaysInUse is how many of them are asked first. Any other is only a spare, as each in use asks the keepers hundreds of times a second.
 	RelaysInUse int
 }

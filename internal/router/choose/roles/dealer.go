@@ -152,15 +152,16 @@ func (d *Dealer) dealTeam(now time.Duration, z *zone, former topology.Team, shar
 		each, hold, size.servers.value = max(each, ready, leastCopies), copiesShrinkAfter, max(size.servers.value, ready)
 	}
 	each = size.servers.follow(now, each, hold)
-	inUse := size.relays.follow(now, z.relaysFor(max(z.askers(each*lists), z.routers)), shrinkAfter)
+	askers := each * lists
+	if shares > 0 {
+		askers = max(z.askers(askers), min(z.serversForLoad(), askers))
+	}
+	inUse := size.relays.follow(now, z.relaysFor(max(askers, z.routers)), shrinkAfter)
 
 	seats := newSeating(z, shares > 0)
 	relays := max(min(inUse, len(seats.ranked)/4), usualRelays)
 	team := topology.Team{Zone: z.name, Relays: seats.keep(former.Relays, relays, relayPart), RelaysInUse: min(inUse, relays)}
-	if relays > z.mostRoots() {
-		team.Roots = seats.keep(former.Roots, usualRelays, relayPart)
-	}
-	each = max(min(each, (len(seats.ranked)-relays-len(team.Roots))/lists), 1)
+	each = max(min(each, (len(seats.ranked)-relays)/lists), 1)
 	for nth := range lists {
 		var servers []topology.NodeID
 		if nth < len(former.Servers) {

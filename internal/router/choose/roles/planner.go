@@ -67,8 +67,9 @@ type Plan struct {
 	choose.Routes
 	// Home has the servers that do for the node what concerns no key. It is nil unless it has Servers.
 	Home []topology.NodeID
-	// Relays are the nodes to read the clock through, or none to ask the keepers.
-	Relays []topology.NodeID
+	// Relays and SpareRelays are for clock.UseRelays, and Seat is the node's own as a relay.
+	Relays, SpareRelays []topology.NodeID
+	Seat                clock.Seat
 	// Own is the share that the node should keep copies of, if any.
 	Own backend.Share
 	// Large says that the cluster has servers.
@@ -81,8 +82,7 @@ type Plan struct {
 
 // Alone returns the plan of a node that takes its own requests to the replicas.
 func (p Plan) Alone() Plan {
-	// With only two relays, the clock turns to the keepers if both are silent.
-	p.Servers, p.Home, p.Relays = nil, nil, p.Relays[:min(len(p.Relays), usualRelays)]
+	p.Servers, p.Home, p.SpareRelays = nil, nil, nil
 	return p
 }
 
@@ -111,7 +111,7 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 	}
 	v := p.newVantage(known)
 	plan := Plan{Large: true, RoutingMillisPerSecond: p.routing, Slow: p.isSlow(now, known)}
-	plan.Shares, plan.IsRelay = known.Table.Shares, slices.Contains(v.own.Relays, p.Self) || slices.Contains(v.own.Roots, p.Self)
+	plan.Shares, plan.IsRelay, plan.Seat = known.Table.Shares, slices.Contains(v.own.Relays, p.Self), v.seatOfRelay()
 	if v.cutOff {
 		p.restUntil = now + restAfterReturn
 	}
@@ -131,7 +131,7 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 	} else {
 		plan.Home = plan.Servers[p.turn%len(plan.Servers)]
 	}
-	plan.Relays = v.relays(&plan, seat)
+	plan.Relays, plan.SpareRelays = v.relays(&plan, seat)
 	return plan
 }
 

@@ -122,7 +122,7 @@ func (c *crowd) plans() map[topology.NodeID]Plan {
 }
 
 func seats(team topology.Team) []topology.NodeID {
-	return slices.Concat(slices.Concat(team.Servers...), team.Relays, team.Roots)
+	return slices.Concat(slices.Concat(team.Servers...), team.Relays)
 }
 
 func TestASmallClusterHasNoRoles(t *testing.T) {
@@ -400,17 +400,18 @@ func TestRelaysBoundTheClocksLoadAndFormNoCycle(t *testing.T) {
 				if plan.IsServer || plan.IsRelay {
 					askers[append(slices.Clone(plan.Relays), 0)[0]]++
 				}
-				if len(plan.Relays) <= usualRelays && !plan.IsRelay {
+				if len(plan.SpareRelays) == 0 && !plan.IsRelay {
 					nearKeepers++
 				}
 				for at, hops := id, 0; len(plans[at].Relays) > 0; hops++ {
-					if at = plans[at].Relays[hops%2]; hops > 2 || c.node(at).State != backend.NodeLive {
-						t.Fatalf("node %d of %d does not reach the keepers in three hops", id, len(c.nodes))
+					if at = plans[at].Relays[hops%2]; hops > 1 || c.node(at).State != backend.NodeLive {
+						t.Fatalf("node %d of %d does not reach the keepers in two hops", id, len(c.nodes))
 					}
 				}
 			}
 			for id, asked := range askers {
-				if asked > 16 || (id == 0 && asked > maxRoots) || plans[id].IsServer {
+				// Each relay's rounds are as much rarer as its seat says that there are relays. Most servers with copies are seldom read.
+				if id != 0 && (asked > 16 && c.table.Shares == nil || asked > 24 || plans[id].Seat.Of < askers[0] && askers[0] > easyRelays) || plans[id].IsServer {
 					t.Errorf("of %d nodes, %d ask node %d", len(c.nodes), asked, id)
 				}
 			}

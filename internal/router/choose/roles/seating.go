@@ -51,14 +51,12 @@ func (s *seating) seat(seat *topology.NodeID, id topology.NodeID, part int) {
 
 // fill gives the empty seats to the last of the fittest as relays, and to the first as servers. So a node that comes or goes changes few others' roles.
 func (s *seating) fill(team *topology.Team) {
-	end := min(max(s.fittest, len(team.Relays)+len(team.Roots)), len(s.ranked))
+	end := min(max(s.fittest, len(team.Relays)), len(s.ranked))
 	backward := slices.Clone(s.ranked[:end])
 	slices.Reverse(backward)
 	backward = append(backward, s.ranked[end:]...)
-	for _, seats := range [][]topology.NodeID{team.Relays, team.Roots} {
-		for i := range seats {
-			s.fillSeat(&seats[i], relayPart, backward)
-		}
+	for i := range team.Relays {
+		s.fillSeat(&team.Relays[i], relayPart, backward)
 	}
 	// Shares take turns, so that each gets some of the fittest.
 	for i := range team.Servers[0] {

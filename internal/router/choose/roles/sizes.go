@@ -30,11 +30,11 @@ const (
 	steadyGrowth, steadyFor = 1.05, 4 * time.Second
 	// The numbers shrink only after these times, since a new server must first make its links and copies.
 	shrinkAfter, copiesShrinkAfter = time.Minute, 10 * time.Minute
-	// A zone has a relay of the clock for every easyAskers servers and busy nodes, up to its part of maxRoots, and then for every
-	// mostAskers. Any more than that part ask two further relays, which ask the keepers.
-	easyAskers, mostAskers, maxRoots = 6, 12, 12
-	// usualRelays is how many a node uses while they are up.
-	usualRelays = 2
+	// A zone has a relay of the clock for every easyAskers servers and busy nodes, up to its part of easyRelays, and then for every
+	// mostAskers. More relays cost the keepers nothing, since each then makes fewer rounds.
+	easyAskers, mostAskers, easyRelays = 6, 12, 12
+	// A node uses at least usualRelays while they are up, and up to mostRelays of its own zone.
+	usualRelays, mostRelays = 2, 4
 )
 
 // level is a number that changes seldom.
@@ -80,12 +80,10 @@ func (z *zone) serversOfShare(shares int, sensors int64) int {
 	return min(wanted, machines*perMachine/shares)
 }
 
-// askers counts some servers by what they ask of the relays. A machine's further ones have less to do.
+// askers counts some servers with copies by what they ask of the relays. A machine's further ones have less to do, and so have those of all shares but the hot one.
 func (z *zone) askers(servers int) int {
-	if spare := z.spareMachines(); servers > spare && spare > 0 && z.suitsCopies() {
-		return (servers + spare) / 2
-	}
-	return servers
+	busiest := min(servers, max(z.spareMachines(), 1), int(math.Ceil(hotCores/z.cores)))
+	return (servers + busiest) / 2
 }
 
 // suitsCopies reports whether its machines are small, and its nodes' own.
@@ -96,13 +94,14 @@ func (z *zone) suitsCopies() bool {
 // relaysFor returns how many relays so many nodes need. On a machine that they share, more would only add rounds.
 func (z *zone) relaysFor(askers int) int {
 	least := ceilDiv(askers, mostAskers)
-	if z.machineCores > 2*z.cores {
+	if isShared(z.cores, z.machineCores) {
 		return least
 	}
-	return max(least, min(ceilDiv(askers, easyAskers), z.mostRoots()))
+	return max(least, min(ceilDiv(askers, easyAskers), max(int(easyRelays*z.fraction+0.25), usualRelays)))
 }
 
-func (z *zone) mostRoots() int { return max(int(maxRoots*z.fraction+0.25), usualRelays) }
+// isShared reports whether a node with some cores is one of several on a machine.
+func isShared(cores, machineCores float64) bool { return machineCores > 2*cores }
 
 // shareCount follows the number of shares that the data needs.
 type shareCount struct {

@@ -3,6 +3,7 @@ package roles
 import (
 	"slices"
 
+	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/topology"
 )
@@ -91,33 +92,48 @@ func (v *vantage) inTurn(seats []topology.NodeID, turn, limit int, usable func(t
 	return nodes
 }
 
-// relays returns those of a node that has the given seat among the servers, or that turn.
-func (v *vantage) relays(plan *Plan, seat int) []topology.NodeID {
-	switch place := slices.Index(v.own.Relays, v.self.ID); {
-	case place >= 0:
-		return v.inTurn(v.own.Roots, place, usualRelays, v.isUp)
+// seatOfRelay returns the node's among those of all teams, if it should keep a timetable. On a shared machine, packets are cheap.
+func (v *vantage) seatOfRelay() (seat clock.Seat) {
+	place, load := slices.Index(v.own.Relays, v.self.ID), v.Load(v.self.ID)
+	if place < 0 || place >= v.own.RelaysInUse || isShared(float64(load.Cores), float64(load.MachineCores)) {
+		return seat
+	}
+	for _, team := range v.Table.Teams {
+		if team.Zone == v.own.Zone {
+			seat.Nth = seat.Of + place
+		}
+		seat.Of += team.RelaysInUse
+	}
+	return seat
+}
+
+// relays returns the usual and spare ones of a node that has the given seat among the servers, or that turn.
+func (v *vantage) relays(plan *Plan, seat int) (usual, spare []topology.NodeID) {
+	switch {
 	case plan.IsRelay:
-		return nil
+		return nil, nil
 	case plan.Servers != nil:
-		return plan.Home
+		first := min(len(plan.Home), usualRelays)
+		return plan.Home[:first], plan.Home[first:]
 	}
 	turn := seat
 	if v.own.RelaysInUse < len(v.own.Relays) {
 		turn = 0
 	}
-	relays := v.inTurn(v.own.Relays, turn, usualRelays, v.isUp)
+	// Neighbours' timetables fill each other's gaps.
+	usual = v.inTurn(v.own.Relays, turn%max(len(v.own.Relays), 1), mostRelays, v.isUp)
 	for _, team := range v.others {
-		relays = append(relays, v.inTurn(team.Relays, seat, usualRelays-len(relays), v.isUp)...)
+		usual = append(usual, v.inTurn(team.Relays, seat, usualRelays-len(usual), v.isUp)...)
 	}
-	// With a third, the clock never turns to the keepers. The first servers still do, for the rest.
-	if v.Size > CrowdLimit && len(relays) == usualRelays && (!plan.IsServer || seat >= usualRelays) {
+	// With a spare, the clock never turns to the keepers. The first servers still do, for the rest.
+	if v.Size > CrowdLimit && len(usual) >= usualRelays && (!plan.IsServer || seat >= usualRelays) {
 		var first []topology.NodeID
 		for seat := range min(usualRelays, len(v.own.Servers)*len(v.own.Servers[0])) {
 			first = append(first, v.own.Servers[seat%len(v.own.Servers)][seat/len(v.own.Servers)])
 		}
-		relays = append(relays, v.inTurn(first, seat, 1, v.isUp)...)
+		spare = v.inTurn(first, seat, 1, v.isUp)
 	}
-	return relays
+	return usual, spare
 }
 
 func count(ids []topology.NodeID, counts func(topology.NodeID) bool) (total int) {
