@@ -8,6 +8,7 @@ type Memo interface {
 	Sealed(table catalog.TableID, sensors, devices []int32, window Window) (Sealed, error)
 	// Recall returns what Remember was given, or nil. Nobody may change that.
 	Recall(key Digest) any
+	// Remember keeps the first value that a key is given, and counts the most bytes.
 	Remember(key Digest, value any, bytes int64)
 }
 

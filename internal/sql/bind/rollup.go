@@ -47,7 +47,7 @@ func (b *binder) rollup(view *catalog.View) (r relation, parts *plan.Scan) {
 const (
 	useView    = "Keep the roll-up to one GROUP BY over a table of readings, and put the rest in a plain view on top of it."
 	useBucket  = "Write GROUP BY plant, line, device, sensor, time_bucket('1 day', ts, 'Europe/Berlin')."
-	useMerging = "It can use count, sum, avg, min, max, first, last, the variances, the standard deviations, bool_and and bool_or, each with a FILTER."
+	useMerging = "It can use count, sum, avg, min, max, first, last, the variances, the standard deviations, bool_and, bool_or, time_weight, counter_agg and state_agg, each with a FILTER."
 )
 
 func (b *binder) refuseInRollup(hint, format string, args ...any) {
@@ -103,6 +103,7 @@ func (b *binder) readParts(n *plan.Aggregate, view *catalog.View) *plan.Scan {
 	if m.Bucket == nil {
 		b.refuseInRollup(useBucket, "GROUP BY without time_bucket")
 	}
+	m.checkSignals(n, where)
 	n.Calls = m.takeCalls(n.Calls)
 	states := plan.Map(m.States, func(c plan.AggregateCall) plan.Column { return c.Result })
 	m.scan.Columns, m.scan.Rollup = slices.Concat(m.Columns[:catalog.TimeColumn], []plan.Column{bucket}, states), &m.Rollup
@@ -194,15 +195,40 @@ func (m *rollupMaker) ofBucket(e plan.Expr, bucket plan.Column) plan.Expr {
 	return plan.Rewriter{Expr: func(e plan.Expr) plan.Expr { return m.ofBucket(e, bucket) }}.InExpr(e)
 }
 
+// checkSignals refuses a summary of a group that can have several signals, since the parts of those could not be joined.
+func (m *rollupMaker) checkSignals(n *plan.Aggregate, where plan.Expr) {
+	for _, c := range n.Calls {
+		if !c.Func.SumsUpSignal() {
+			continue
+		}
+		conditions := slices.Concat(plan.Conjuncts(where), plan.Conjuncts(c.Filter))
+		for position, name := range m.Columns[:catalog.TimeColumn] {
+			pins := func(e plan.Expr) bool {
+				compare, ok := e.(*plan.Compare)
+				return ok && compare.Op == plan.Equal && (compare.Left == plan.Expr(name) && plan.ExprTraits(compare.Right).Constant() ||
+					compare.Right == plan.Expr(name) && plan.ExprTraits(compare.Left).Constant())
+			}
+			if !slices.ContainsFunc(conditions, pins) && !slices.ContainsFunc(n.Groups, func(p plan.Projection) bool { return p.Expr == plan.Expr(name) }) {
+				column := m.Source.Columns[position].Name
+				m.refuseInRollup(fmt.Sprintf("Each group must be one signal. Group by %[1]s too, or choose one with %[1]s = '...' in WHERE or FILTER.", column), "%s of more than one %s", c.Func, column)
+			}
+		}
+		if c.Func == plan.TimeWeight && !plan.ExprTraits(c.Args[0]).Constant() {
+			m.refuseInRollup(useMerging, "time_weight with a method that varies")
+		}
+	}
+}
+
 // takeCalls keeps the states that some calls need, and returns the calls that merge those.
 func (m *rollupMaker) takeCalls(calls []plan.AggregateCall) (merges []plan.AggregateCall) {
+	time := plan.Expr(m.Columns[catalog.TimeColumn])
 	for _, c := range calls {
 		switch {
-		case c.Func > plan.Last || c.Func >= plan.BitAnd && c.Func <= plan.BitXor:
+		case c.Func > plan.Last && !c.Func.SumsUpSignal() || c.Func >= plan.BitAnd && c.Func <= plan.BitXor:
 			m.refuseInRollup(useMerging, "the aggregate %s", c.Func)
 		case c.Distinct || len(c.Order) > 0:
 			m.refuseInRollup(useMerging, "%s with DISTINCT or ORDER BY", c.Func)
-		case len(c.Args) == 2 && c.Args[1] != plan.Expr(m.Columns[catalog.TimeColumn]):
+		case c.Func.SumsUpSignal() && c.Args[c.Func.TimeArgument()] != time, !c.Func.SumsUpSignal() && len(c.Args) == 2 && c.Args[1] != time:
 			m.refuseInRollup(useMerging, "%s in another order than that of time", c.Func)
 		}
 		m.checkSteady(append(slices.Clip(c.Args), c.Filter)...)
@@ -214,7 +240,7 @@ func (m *rollupMaker) takeCalls(calls []plan.AggregateCall) (merges []plan.Aggre
 	m.splitExactSums(merges)
 	counts := map[plan.AggregateFunc]int{}
 	for _, state := range m.States {
-		if t := state.Result.Type; !slices.Contains(freezable, t.Kind()) {
+		if t := state.Result.Type; !slices.Contains(freezable, t.Kind()) && !state.Func.SumsUpSignal() {
 			m.refuseInRollup("Aggregate a double precision, and cast or round the result.", "an aggregate of type %s", t)
 		}
 		name := state.Func.String()

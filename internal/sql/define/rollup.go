@@ -12,6 +12,7 @@ import (
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
+	"shoal/internal/sql/timeline"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -65,7 +66,7 @@ func (e *editor) createRollup(node *pg.CreateTableAsStmt) error {
 	if err != nil {
 		return err
 	}
-	if err := e.checkBucket(rollup); err != nil {
+	if err := cmp.Or(e.checkBucket(rollup), e.checkSummaries(rollup)); err != nil {
 		return err
 	}
 	e.catalog.Adopt(rollup.Source, e.Now())
@@ -109,6 +110,26 @@ func (e *editor) checkBucket(r *plan.Rollup) error {
 		return sqlstate.Errorf(pgerrcode.InvalidParameterValue, "an argument of a roll-up's time_bucket cannot be NULL")
 	}
 	return err
+}
+
+// checkSummaries does the same for the method of a time_weight. The nodes of older releases cannot freeze summaries.
+func (e *editor) checkSummaries(r *plan.Rollup) error {
+	for _, state := range r.States {
+		if err := e.catalog.CheckV7(state.Func.String() + " in a roll-up"); err != nil && state.Func.SumsUpSignal() {
+			return err
+		}
+		if state.Func != plan.TimeWeight {
+			continue
+		}
+		method, err := e.Evaluate(&plan.Values{Columns: []plan.Column{{ID: state.Result.ID, Type: types.Text}}, Rows: [][]plan.Expr{state.Args[:1]}})
+		if err == nil {
+			_, err = timeline.IsLinear(method.Text())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (e *editor) alterMaterialized(node *pg.AlterTableStmt) (err error) {

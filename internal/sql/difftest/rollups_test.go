@@ -26,6 +26,33 @@ var rollups = map[string][2]string{
 		FROM rolled LEFT JOIN equipment USING (plant, line, device) GROUP BY 1, 2, 3, 4, 5, model HAVING count(*) > 3`},
 }
 
+// summaries has the columns of a roll-up of summaries, and what PostgreSQL computes in their place from each reading and the next.
+var summaries = [][3]string{
+	{"value exact", "last_val(time_weight('linear', ts, value))", "last(value, ts)"},
+	{"held rounded", "integral(time_weight('locf', ts, value))", "coalesce(sum(value * seconds), 0)"},
+	{"sloped rounded", "integral(time_weight('linear', ts, value))", "coalesce(sum((value + next) / 2 * seconds), 0)"},
+	{"made rounded", "delta(counter_agg(ts, value))", "coalesce(sum(CASE WHEN next < value THEN next ELSE next - value END), 0)"},
+	{"resets int", "num_resets(counter_agg(ts, value))", "count(*) FILTER (WHERE next < value)"},
+	{"ran rounded", "date_part('epoch', duration_in(state_agg(ts, value), 1))", "coalesce(sum(seconds) FILTER (WHERE value = 1), 0)"},
+	{"high rounded", "date_part('epoch', duration_in(state_agg(ts, CASE WHEN value > 4 THEN 'above the limit' ELSE '' END), 'above the limit'))", "coalesce(sum(seconds) FILTER (WHERE value > 4), 0)"},
+}
+
+const oeeBucket, oeeFinite = "time_bucket('8 hours', ts, 'Europe/Berlin')", "abs(value) < 1e9"
+
+// oeeRollup returns the columns and the query of that roll-up, and its query without summaries.
+func oeeRollup() (rollup [2]string, plain string) {
+	rollup, plain = [2]string{"ts ts", oeeBucket + " ts"}, oeeBucket+" ts"
+	for _, s := range summaries {
+		name := " AS " + strings.Fields(s[0])[0]
+		rollup[0], rollup[1], plain = rollup[0]+", "+s[0], rollup[1]+", "+s[1]+name, plain+", "+s[2]+name
+	}
+	rollup[1] += " FROM rolled WHERE " + oeeFinite + " GROUP BY 1, 2, 3, 4, 5"
+	return rollup, plain + ` FROM (SELECT *, lead(value) OVER w AS next, date_part('epoch', lead(ts) OVER w - ts) AS seconds FROM rolled WHERE ` + oeeFinite +
+		" WINDOW w AS (PARTITION BY plant, line, device, sensor, " + oeeBucket + " ORDER BY ts)) r GROUP BY 1, 2, 3, 4, 5"
+}
+
+func init() { rollups["oee"], _ = oeeRollup() }
+
 func rollupQueries(seed uint64, count int) (queries []query) {
 	names := slices.Sorted(maps.Keys(rollups))
 	for _, name := range names {
@@ -49,6 +76,9 @@ func createRollups(t *testing.T, url, format string) {
 	conn := connect(t, url)
 	must(t, conn.Exec(t.Context(), "CREATE TABLE rolled (LIKE readings INCLUDING ALL); INSERT INTO rolled TABLE readings").Close())
 	for name, rollup := range rollups {
+		if name == "oee" && !strings.Contains(format, "MATERIALIZED") {
+			_, rollup[1] = oeeRollup()
+		}
 		must(t, conn.Exec(t.Context(), fmt.Sprintf(format, name)+" AS SELECT plant, line, device, sensor, "+rollup[1]).Close())
 	}
 }

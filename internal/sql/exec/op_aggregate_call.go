@@ -35,7 +35,7 @@ type aggregateCall struct {
 }
 
 func (b builder) aggregateCall(c plan.AggregateCall, from source) *aggregateCall {
-	spec := aggregate.Spec{Func: c.Func, Result: c.Result.Type, InOrder: c.Origin != 0, Yield: b.x.yield}
+	spec := aggregate.Spec{Func: c.Func, Result: c.Result.Type, InOrder: c.Origin != 0, Rising: c.Rising, Yield: b.x.yield}
 	var held account
 	spec.Hold = func(bytes int) error { return b.x.charge(&held, bytes) }
 	if c.Func.OrderedSet() {

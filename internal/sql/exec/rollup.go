@@ -40,6 +40,7 @@ func (b builder) rollupScan(n *plan.RollupScan) operator {
 	s := &rollupScan{seriesScan: b.seriesScan(n.Series), node: n, args: b.operands(n.Bucket.Args, sources{}), window: newOutputs([]plan.Column{n.From, n.To})}
 	for _, state := range n.States {
 		s.states.add(state.Column)
+		s.summaries = append(s.summaries, newFrozenSummary(state))
 	}
 	s.bucket, s.values = s.states.add(n.Time), make([]frozenState, len(n.States))
 	inner := b.enclosedBy(&s.window)

@@ -16,12 +16,15 @@ import (
 
 // frozenReader is what a rollupScan needs to put one sensor's frozen states side by side.
 type frozenReader struct {
-	// counts has a reading for each part, and values follows the node's States.
-	counts frozenState
-	values []frozenState
+	// counts has a reading for each part. values and summaries follow the node's States, and each is in one of them.
+	counts    frozenState
+	values    []frozenState
+	summaries []*frozenSummary
 	// buckets holds those of the times in rounded. Neighbouring sensors mostly have the same.
 	rounded, buckets []int64
 	held             account
+	// heldBytes is the size of what has been read of the current sensor.
+	heldBytes int
 }
 
 // frozenState is the readings of one state of a sensor, device after device. A part in which the state is NULL has none.
@@ -37,6 +40,12 @@ type frozenState struct {
 func (f *frozenState) add(times []int64, values []float64) bool {
 	f.times, f.values = append(f.times, times...), append(f.values, values...)
 	return true
+}
+
+// of returns those of one of the scan's devices.
+func (f *frozenState) of(position int) ([]int64, []float64) {
+	start, end := f.starts[position], f.starts[position+1]
+	return f.times[start:end], f.values[start:end]
 }
 
 func (s *rollupScan) readFrozen() (err error) {
@@ -60,15 +69,20 @@ func (s *rollupScan) readFrozen() (err error) {
 
 // readSensor reads one state of all the devices before the next, as they lie side by side on disk.
 func (s *rollupScan) readSensor(sensor int32) error {
-	if err := s.readState(&s.counts, plan.CountState, sensor); err != nil {
-		return err
-	}
-	for i, state := range s.node.States {
-		if state.Name == plan.CountState {
+	s.heldBytes = 0
+	err := s.readState(&s.counts, plan.CountState, sensor)
+	for i := 0; i < len(s.values) && err == nil; i++ {
+		switch name := s.node.States[i].Name; {
+		case name == plan.CountState:
 			s.values[i] = s.counts
-		} else if err := s.readState(&s.values[i], state.Name, sensor); err != nil {
-			return err
+		case s.summaries[i] != nil:
+			err = s.readSummary(s.summaries[i], sensor)
+		default:
+			err = s.readState(&s.values[i], name, sensor)
 		}
+	}
+	if err != nil {
+		return err
 	}
 	for position := range s.devices {
 		if err := s.pushFrozen(position, sensor); err != nil {
@@ -85,9 +99,11 @@ func (s *rollupScan) readState(f *frozenState, state string, sensor int32) error
 	for _, device := range s.devices {
 		first := len(f.times)
 		if found {
-			const readingBytes = 16
+			// That allows for the room that a list has to grow.
+			const readingBytes = 20
 			err := r.batch.Readings(s.table, position, device, s.frozenWindow(), false, f.add)
-			if err := cmp.Or(err, s.x.pace(len(f.times)-first), s.x.charge(&s.held, readingBytes*len(f.times)*(len(s.values)+2))); err != nil {
+			s.heldBytes += readingBytes * (len(f.times) - first)
+			if err := cmp.Or(err, s.x.pace(len(f.times)-first), s.x.charge(&s.held, s.heldBytes)); err != nil {
 				return err
 			}
 		}
@@ -128,7 +144,7 @@ func (s *rollupScan) readHalves(f *frozenState, name string, device int32, first
 }
 
 func (s *rollupScan) errFailedState(name string, device int32, time int64) error {
-	err := sqlstate.Errorf(pgerrcode.DataException, "the roll-up %q could not compute %q for %s at %s, because of an overflow, a value that its functions do not take, or a recovery",
+	err := sqlstate.Errorf(pgerrcode.DataException, "the roll-up %q could not compute %q for %s at %s, because of an overflow, a value that its functions do not take, a recovery, or the deletion of a piece of it",
 		s.node.Devices.Table, name, s.x.replica.key(device), types.Format(types.Timestamptz, types.NewTimestamp(time), nil))
 	err.Hint = "To leave those readings out, delete that device's rows with that time from " + catalog.FrozenPrefix + s.node.Devices.Table + "."
 	return err
@@ -136,7 +152,7 @@ func (s *rollupScan) errFailedState(name string, device int32, time int64) error
 
 // pushFrozen takes the position of one of the scan's devices.
 func (s *rollupScan) pushFrozen(position int, sensor int32) error {
-	times := s.counts.times[s.counts.starts[position]:s.counts.starts[position+1]]
+	times, _ := s.counts.of(position)
 	if len(times) > 0 && !slices.Equal(times, s.rounded) {
 		s.rounded, s.buckets = append(s.rounded[:0], times...), s.grid.AppendStarts(s.x.functions, s.buckets[:0], times)
 	}
@@ -144,8 +160,12 @@ func (s *rollupScan) pushFrozen(position int, sensor int32) error {
 		to = min(from+batchRows-len(s.owners), len(times))
 		s.owners, s.bucket.Ints = column.Extended(s.owners, len(s.owners)+to-from, s.devices[position]), append(s.bucket.Ints, s.buckets[from:to]...)
 		s.labelRows(sensor)
-		for i := range s.values {
-			s.values[i].appendTo(s.states.vectors[i], position, times[from:to])
+		for i, summary := range s.summaries {
+			if summary == nil {
+				s.values[i].appendTo(s.states.vectors[i], position, times[from:to])
+			} else if err := s.appendSummaries(summary, s.states.vectors[i], position, sensor, times[from:to]); err != nil {
+				return err
+			}
 		}
 		if len(s.owners) == batchRows {
 			if err := s.flush(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -30,17 +31,34 @@ type period struct {
 	key scan.Digest
 	// bytes is about what parts will take. That is nil until it has been recalled or made.
 	bytes int64
-	parts periodParts
+	parts *periodParts
 }
 
 // periodParts has those of each of a batch's devices, once a query has made them. A part is the position of its
-// sensor among those that are read, its bucket, a bit for each state that is NULL, and the states.
-type periodParts []atomic.Pointer[[]int64]
+// sensor among those that are read, its bucket, a bit for each state that is NULL, and the states. Those that are summaries lie apart.
+type periodParts struct {
+	devices []atomic.Pointer[deviceParts]
+	// summaryBytes is the size of all their summaries, which is known only once they are made.
+	summaryBytes atomic.Int64
+}
+
+type deviceParts struct {
+	words     []int64
+	summaries []string
+}
+
+func (d deviceParts) summaryBytes() (bytes int64) {
+	const headerBytes = 16
+	for _, summary := range d.summaries {
+		bytes += headerBytes + int64(len(summary))
+	}
+	return bytes
+}
 
 const partHeadWords, mostRememberedStates = 3, 63
 
-func (p periodParts) has(devices []int32) bool {
-	return p != nil && !slices.ContainsFunc(devices, func(device int32) bool { return p[device].Load() == nil })
+func (p *periodParts) has(devices []int32) bool {
+	return p != nil && !slices.ContainsFunc(devices, func(device int32) bool { return p.devices[device].Load() == nil })
 }
 
 // rollupMemo is a rollupScan's share in that.
@@ -51,7 +69,7 @@ type rollupMemo struct {
 	chosen  []int32
 	// recording has the periods of the live plan's current run, which meet at the edges of buckets, and recorded their parts by device.
 	recording []period
-	recorded  [][]int64
+	recorded  []deviceParts
 }
 
 // readLive returns the parts of the readings in a window.
@@ -111,7 +129,7 @@ func (s *rollupScan) sealedPeriods(memo scan.Memo, window scan.Window) (periods 
 	if err != nil {
 		return nil, err
 	}
-	const longestPast, wordBytes, deviceWords = longestPastDays * 24 * hourMicros, 8, 5
+	const longestPast, wordBytes, deviceWords = longestPastDays * 24 * hourMicros, 8, 8
 	extent := sealed.Extent()
 	at, last := max(window.From, extent.From, max(extent.To, earliest+longestPast)-longestPast), min(window.To, extent.To)
 	if at > last {
@@ -135,7 +153,7 @@ func (s *rollupScan) sealedPeriods(memo scan.Memo, window scan.Window) (periods 
 		}
 		if at = next.To + 1; found {
 			next.bytes = int64(bytesOf(min(next.To, extent.To) - max(next.From, extent.From)))
-			next.parts, _ = memo.Recall(next.key).(periodParts)
+			next.parts, _ = memo.Recall(next.key).(*periodParts)
 			periods, window.From = append(periods, next), at
 		}
 	}
@@ -162,7 +180,7 @@ func (s *rollupScan) followsAtEdge(last, next *period) bool {
 
 func (s *rollupScan) record(memo scan.Memo, periods []period) error {
 	count := len(s.x.replica.all)
-	s.recording, s.recorded = periods, make([][]int64, len(periods)*len(s.devices))
+	s.recording, s.recorded = periods, make([]deviceParts, len(periods)*len(s.devices))
 	defer func() { s.recording, s.recorded = nil, nil }()
 	if err := s.runLive(scan.Window{From: periods[0].From, To: periods[len(periods)-1].To}); err != nil {
 		return err
@@ -170,12 +188,16 @@ func (s *rollupScan) record(memo scan.Memo, periods []period) error {
 	for k := range periods {
 		p := &periods[k]
 		if p.parts == nil {
-			p.parts = make(periodParts, count)
-			memo.Remember(p.key, p.parts, p.bytes)
+			p.parts = &periodParts{devices: make([]atomic.Pointer[deviceParts], count)}
 		}
 		for i, device := range s.devices {
-			p.parts[device].Store(new(slices.Clone(s.recorded[k*len(s.devices)+i])))
+			made := s.recorded[k*len(s.devices)+i]
+			if p.parts.devices[device].Load() == nil && p.parts.summaryBytes.Load()+made.summaryBytes() <= mostRememberedBytes {
+				p.parts.summaryBytes.Add(made.summaryBytes())
+				p.parts.devices[device].Store(&deviceParts{slices.Clone(made.words), slices.Clone(made.summaries)})
+			}
 		}
+		memo.Remember(p.key, p.parts, p.bytes+p.parts.summaryBytes.Load())
 	}
 	return nil
 }
@@ -193,28 +215,32 @@ func (s *rollupScan) note(r rows) {
 			k = sort.Search(len(s.recording)-1, func(k int) bool { return s.recording[k].To >= bucket })
 		}
 		device, _ := slices.BinarySearch(s.devices, int32(s.liveRows[0].Ints[at]))
-		words := append(s.recorded[k*len(s.devices)+device], int64(sensor), bucket, 0)
+		made := &s.recorded[k*len(s.devices)+device]
+		words := append(made.words, int64(sensor), bucket, 0)
 		nulls := len(words) - 1
 		for state, v := range s.liveRows[3:] {
 			switch {
 			case len(v.Nulls) > 0 && v.Nulls[at]:
 				words = append(words, 0)
 				words[nulls] |= 1 << state
+			case s.summaries[state] != nil:
+				words, made.summaries = append(words, int64(len(made.summaries))), append(made.summaries, strings.Clone(v.Strings[at]))
 			case v.Kind.Layout() == types.LayoutFloats:
 				words = append(words, int64(math.Float64bits(v.Floats[at])))
 			default:
 				words = append(words, v.Ints[at])
 			}
 		}
-		s.recorded[k*len(s.devices)+device] = words
+		made.words = words
 	}
 }
 
 // replay may leave rows for the next flush.
-func (s *rollupScan) replay(parts periodParts) error {
+func (s *rollupScan) replay(parts *periodParts) error {
 	states := s.states.vectors[:len(s.node.States)]
 	for _, device := range s.devices {
-		for words := range slices.Chunk(*parts[device].Load(), partHeadWords+len(states)) {
+		made := parts.devices[device].Load()
+		for words := range slices.Chunk(made.words, partHeadWords+len(states)) {
 			s.owners, s.bucket.Ints = append(s.owners, device), append(s.bucket.Ints, words[1])
 			s.labelRows(s.chosen[words[0]])
 			for state, v := range states {
@@ -222,10 +248,15 @@ func (s *rollupScan) replay(parts periodParts) error {
 				if isNull || len(v.Nulls) > 0 {
 					v.Nulls = append(column.Extended(v.Nulls, v.Len(), false), isNull)
 				}
-				if v.Kind.Layout() == types.LayoutFloats {
+				switch {
+				case v.Kind.Layout() == types.LayoutFloats:
 					v.Floats = append(v.Floats, math.Float64frombits(uint64(word)))
-				} else {
+				case s.summaries[state] == nil:
 					v.Ints = append(v.Ints, word)
+				case isNull:
+					v.Strings = append(v.Strings, "")
+				default:
+					v.Strings = append(v.Strings, made.summaries[word])
 				}
 			}
 			if len(s.owners) == batchRows {

@@ -64,6 +64,9 @@ func (p *partials) split(c plan.AggregateCall) plan.AggregateCall {
 		merge.Args = []plan.Expr{own(c.Func, c.Args...), p.add(plan.Min, c.Args[1].ResultType(), c.Filter, c.Args[1])}
 	case plan.Last:
 		merge.Args = []plan.Expr{own(c.Func, c.Args...), p.add(plan.Max, c.Args[1].ResultType(), c.Filter, c.Args[1])}
+	case plan.TimeWeight, plan.CounterAgg, plan.StateAgg:
+		// Only a roll-up does this, as no two of its parts of a signal overlap.
+		merge.Func, merge.Args = plan.JoinSummaries, []plan.Expr{own(c.Func, c.Args...)}
 	default:
 		merge.Args = []plan.Expr{own(c.Func, c.Args...)}
 	}

@@ -88,6 +88,8 @@ type AggregateCall struct {
 	// Origin, unless it is 0, is the same in each use of a view or a named query. Such a call takes
 	// single readings, in their order, so that all the uses get the same digits.
 	Origin int
+	// Rising says that each group's rows come in the order of their time. The optimizer sets it for a function that is OverTime.
+	Rising bool `since:"7"`
 }
 
 // LookupAggregate returns the aggregate function with the given name.
@@ -112,6 +114,17 @@ func (f AggregateFunc) Regression() bool { return f >= CovarPop && f <= RegrR2 |
 
 // OverTime reports whether f summarises one signal in the order of time.
 func (f AggregateFunc) OverTime() bool { return f >= TimeWeight && f <= JoinSummaries }
+
+// TimeArgument returns the position of the time among the arguments of a function that is OverTime. The value follows it.
+func (f AggregateFunc) TimeArgument() int {
+	if f == TimeWeight {
+		return 1
+	}
+	return 0
+}
+
+// SumsUpSignal reports whether f makes a summary that JoinSummaries takes.
+func (f AggregateFunc) SumsUpSignal() bool { return f >= TimeWeight && f <= StateAgg }
 
 // Signature is the types to which a call's arguments must be cast, and its result's.
 type Signature struct {

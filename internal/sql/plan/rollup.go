@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"math"
 	"slices"
 	"strings"
 
@@ -26,9 +25,6 @@ type Rollup struct {
 	OnlyHidden bool
 }
 
-// CountState is the name of a part's first state. A state's name and a sensor's make the name under which it is frozen.
-const CountState = "count:"
-
 // Parts returns the parts of some readings: plant, line, device, sensor, bucket, and the states with the given names.
 func (r *Rollup) Parts(readings Node, names []string, newColumn func(types.Type) Column) *Aggregate {
 	own, renamed := readings.Output(), map[ColumnID]Expr{}
@@ -50,22 +46,6 @@ func (r *Rollup) Parts(readings Node, names []string, newColumn func(types.Type)
 	}
 	return parts
 }
-
-// failedState is the NaN that is frozen in place of a state whose computation raised an error.
-const failedState = 0x7ff8_0000_fa11_ed00
-
-// FailedState returns the value that makes every read of a frozen state fail, unless that has halves.
-func FailedState() float64 { return math.Float64frombits(failedState) }
-
-// IsFailedState reports whether a frozen value is FailedState.
-func IsFailedState(value float64) bool { return math.Float64bits(value) == failedState }
-
-// A time or an integer that no double precision can stand for is frozen as FailedState too. Its upper and its lower
-// 32 bits then lie beside that, under its name with these before it.
-const (
-	UpperHalf = "upper:"
-	LowerHalf = "lower:"
-)
 
 // RollupScan is the current batch's parts of a roll-up: the frozen ones, and those of the later readings.
 type RollupScan struct {

@@ -16,6 +16,7 @@ import (
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
+	"shoal/internal/sql/timeline"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/types"
@@ -123,12 +124,24 @@ func (s *step) run(c *catalog.Catalog, view *catalog.View) (taken bool, err erro
 func (s *step) storeParts() error {
 	// A step that skips empty times has more buckets than it was meant to.
 	_, buckets := s.advance(s.Before, s.Next, mostBuckets)
-	if err := s.storeAll(max(1, chunkStates/(buckets*len(s.rollup.Names)))); err != nil {
+	if err := s.storeAll(max(1, chunkStates/(buckets*s.partWidth()))); err != nil {
 		return err
 	}
 	wanted := min(cmp.Or(s.MostStates, stepStates), stepStates)
 	s.buckets = min(max(min(buckets, s.buckets)*wanted/(s.stored+1), firstBuckets), 4*s.buckets, mostBuckets)
 	return nil
+}
+
+// partWidth is about how many readings stand for a part.
+func (s *step) partWidth() (width int) {
+	for _, state := range s.rollup.States {
+		if summary := timeline.NewParted(state.Result.Type); summary != nil {
+			width += len(summary.Fields())
+		} else {
+			width++
+		}
+	}
+	return width
 }
 
 // prepare binds the roll-up, and finds its buckets.

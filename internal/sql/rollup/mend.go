@@ -11,6 +11,7 @@ import (
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/types"
 )
 
 // Deletions visits the stretches that have been deleted from each of a table's sensors in a span, as of a snapshot.
@@ -100,7 +101,10 @@ func (s *step) mend(state catalog.Freeze, recorded []int64, startsAtOnce bool) e
 // findCuts returns, in order, the times from Before on at which steps are known to have ended.
 func (s *step) findCuts(state catalog.Freeze, recorded []int64) ([]int64, error) {
 	q := s.newPartsQuery()
-	starts, err := s.query(&plan.Aggregate{Input: q.readings(s.Before, state.Next), Groups: []plan.Projection{{ID: q.time.ID, Expr: q.time}}})
+	isOfPart := &plan.Or{Args: []plan.Expr{
+		q.compare(catalog.SensorColumn, plan.Less, types.NewText(plan.PeriodPrefix+"0")), q.compare(catalog.SensorColumn, plan.Greater, types.NewText(plan.PeriodPrefix+":")),
+	}}
+	starts, err := s.query(&plan.Aggregate{Input: q.readings(s.Before, state.Next, isOfPart), Groups: []plan.Projection{{ID: q.time.ID, Expr: q.time}}})
 	cuts := append([]int64{state.Before, state.Next}, recorded...)
 	for _, row := range starts {
 		if start := row[0].Int(); s.cutsBucket(start) {
@@ -134,12 +138,12 @@ func (s *step) uncounted(states []backend.Reading) []backend.Reading {
 	for _, r := range states {
 		if strings.HasPrefix(r.Sensor, plan.CountState) {
 			stored := s.counted[partID{r.Device, r.Sensor, r.Time}]
-			fuller[partOf(r)], equal[partOf(r)] = r.Value > stored || plan.IsFailedState(r.Value), r.Value == stored
+			fuller[s.partOf(r)], equal[s.partOf(r)] = r.Value > stored || plan.IsFailedState(r.Value), r.Value == stored
 		}
 	}
 	return slices.DeleteFunc(states, func(r backend.Reading) bool {
 		_, isStored := s.counted[partID{r.Device, r.Sensor, r.Time}]
-		return !fuller[partOf(r)] && (isStored || !equal[partOf(r)])
+		return !fuller[s.partOf(r)] && (isStored || !equal[s.partOf(r)])
 	})
 }
 
@@ -157,14 +161,18 @@ func (s *step) undeleted(states []backend.Reading) ([]backend.Reading, error) {
 		deleted[partID{device: device, sensor: name}] = stretches
 	})
 	return slices.DeleteFunc(states, func(r backend.Reading) bool {
-		isDeleted := func(name string) bool {
-			return slices.ContainsFunc(deleted[partID{device: r.Device, sensor: name}], func(w scan.Window) bool { return w.From <= r.Time && r.Time <= w.To })
+		isDeleted := func(name string, time int64) bool {
+			return slices.ContainsFunc(deleted[partID{device: r.Device, sensor: name}], func(w scan.Window) bool { return w.From <= time && time <= w.To })
 		}
-		return isDeleted(r.Sensor) || isDeleted(plan.CountState+partOf(r).sensor)
+		part := s.partOf(r)
+		return isDeleted(r.Sensor, r.Time) || isDeleted(plan.CountState+part.sensor, part.time)
 	}), err
 }
 
-func partOf(state backend.Reading) partID {
+func (s *step) partOf(state backend.Reading) partID {
 	_, sensor, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(state.Sensor, plan.UpperHalf), plan.LowerHalf), ":")
+	if strings.HasPrefix(state.Sensor, plan.PeriodPrefix) {
+		state.Time = max(s.Before, s.grid.AppendStarts(&s.env, nil, []int64{state.Time})[0])
+	}
 	return partID{state.Device, sensor, state.Time}
 }

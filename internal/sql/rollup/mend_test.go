@@ -3,7 +3,6 @@ package rollup_test
 import (
 	"context"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -118,18 +117,11 @@ func TestAMendingNamesTheBucketsThatItCannotVouchFor(t *testing.T) {
 	}
 }
 
-// withoutSums stores all other states, as a replica has if it stops while those wait for memory.
-type withoutSums struct{ backend.Writer }
-
-func (w withoutSums) WriteReadings(ctx context.Context, readings []backend.Reading, options backend.WriteOptions) ([]backend.Rejection, error) {
-	return w.Writer.WriteReadings(ctx, slices.DeleteFunc(readings, func(r backend.Reading) bool { return strings.HasPrefix(r.Sensor, "sum:") }), options)
-}
-
 func TestAMendingCompletesAPartOfWhichOnlySomeStatesWereStored(t *testing.T) {
 	p := newPlant(t, "'1 day', ts", "count(*), sum(value)")
 	want := p.Must(all).String()
 	p.giveUp("readings", 60)
-	freezer := rollup.Freezer{Reader: p.cluster, Writer: withoutSums{p.cluster}, Schema: p.cluster}
+	freezer := rollup.Freezer{Reader: p.cluster, Writer: without{p.cluster, "sum:"}, Schema: p.cluster}
 	if taken, err := freezer.Step(t.Context(), p.cluster.Catalog().FrozenTable("v")); !taken {
 		t.Fatal(err)
 	}

@@ -1,7 +1,6 @@
 package rollup
 
 import (
-	"math"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -103,7 +102,7 @@ func (s *step) appendSingly(dst []backend.Reading, sensor []types.Value, from, e
 	}), nil
 }
 
-// appendStates appends, as readings of the frozen table, some states of the parts from one time up to another. A part's time is its first instant.
+// appendStates appends, as readings of the frozen table, some states of the parts from one time up to another.
 func (s *step) appendStates(dst []backend.Reading, where plan.Expr, from, end int64, names []string) ([]backend.Reading, error) {
 	q := s.newQuery()
 	parts, err := s.query(s.rollup.Parts(q.readings(from, end, where), names, q.newColumn))
@@ -111,37 +110,9 @@ func (s *step) appendStates(dst []backend.Reading, where plan.Expr, from, end in
 		for count = 1; count < len(parts) && slices.Equal(parts[count][:catalog.TimeColumn], parts[0][:catalog.TimeColumn]); {
 			count++
 		}
-		for i, name := range names {
-			state := backend.Reading{Table: s.rollup.Frozen.ID, Device: deviceOf(parts[0]), Sensor: name + parts[0][catalog.SensorColumn].Text()}
-			for _, part := range parts[:count] {
-				if value := part[catalog.ValueColumn+i]; !value.IsNull() {
-					state.Time = max(from, part[catalog.TimeColumn].Int())
-					dst = appendFrozen(dst, state, value)
-				}
-			}
+		for i := 0; i < len(names) && err == nil; i++ {
+			dst, err = s.appendState(dst, names[i], parts[:count], catalog.ValueColumn+i, from)
 		}
 	}
 	return dst, err
-}
-
-// appendFrozen appends the readings that stand for a state, given its own without a value.
-func appendFrozen(dst []backend.Reading, r backend.Reading, state types.Value) []backend.Reading {
-	if state.Kind() == types.KindFloat {
-		if r.Value = state.Float(); plan.IsFailedState(r.Value) {
-			r.Value = math.NaN()
-		}
-		return append(dst, r)
-	}
-	n, fits := state.Int(), true
-	if state.Kind() == types.KindTimestamp {
-		n, fits = types.SubtractInts(n, r.Time)
-	}
-	if r.Value = float64(n); fits && n <= 1<<53 && n >= -1<<53 {
-		return append(dst, r)
-	}
-	upper, lower := r, r
-	upper.Sensor, upper.Value = plan.UpperHalf+r.Sensor, float64(state.Int()>>32)
-	lower.Sensor, lower.Value = plan.LowerHalf+r.Sensor, float64(uint32(state.Int()))
-	r.Value = plan.FailedState()
-	return append(dst, r, upper, lower)
 }

@@ -189,9 +189,15 @@ func TestCorrectionsThatARollupCannotFollowAreRefused(t *testing.T) {
 func TestDefinitionsThatCannotBeKeptExactAreRefusedByName(t *testing.T) {
 	p := newPlant(t, "'1 hour', ts", "count(*)")
 	const hourly = "SELECT time_bucket('1 hour', ts), "
+	const bySensor = hourly + "plant, line, device, sensor, "
 	for query, want := range map[string]string{
 		hourly + "percentile_cont(0.5) WITHIN GROUP (ORDER BY value) FROM readings GROUP BY 1":                 "percentile_cont",
-		hourly + "average(time_weight('linear', ts, value)) FROM readings GROUP BY 1":                          "time_weight",
+		hourly + "average(time_weight('linear', ts, value)) FROM readings GROUP BY 1":                          "time_weight of more than one plant",
+		bySensor + "lttb(ts, value, 5) FROM readings GROUP BY 1, 2, 3, 4, 5":                                   "lttb",
+		bySensor + "time_weight('cubic', ts, value) FROM readings GROUP BY 1, 2, 3, 4, 5":                      "22023",
+		bySensor + "time_weight(sensor, ts, value) FROM readings GROUP BY 1, 2, 3, 4, 5":                       "a method that varies",
+		bySensor + "counter_agg(ts + interval '1 s', value) FROM readings GROUP BY 1, 2, 3, 4, 5":              "counter_agg in another order",
+		hourly + "state_agg(ts, value) FROM readings WHERE sensor < 's2' GROUP BY 1, plant, line, device":      "state_agg of more than one sensor",
 		hourly + "count(DISTINCT value) FROM readings GROUP BY 1":                                              "DISTINCT",
 		hourly + "first(ts, value) FROM readings GROUP BY 1":                                                   "first in another order",
 		hourly + "avg(value::numeric) FROM readings GROUP BY 1":                                                "type numeric",

@@ -1,6 +1,13 @@
 package timeline
 
-import "shoal/internal/values/wire"
+import (
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/wire"
+)
 
 // Area is the area under a signal, in its unit times microseconds.
 type Area struct {
@@ -10,13 +17,25 @@ type Area struct {
 	Sum    float64
 }
 
-// NewArea needs at least one point, and no two at one time.
-func NewArea(points []Point, linear bool, pace Pace) Area {
-	a := Area{Ends: Ends{points[0], points[len(points)-1]}, Linear: linear}
-	for i, p := range Paced(points[1:], pace) {
-		a.Sum += a.between(points[i], p)
+// IsLinear reads the method of time_weight.
+func IsLinear(method string) (bool, error) {
+	switch method = strings.TrimSpace(method); {
+	case strings.EqualFold(method, "linear"), strings.EqualFold(method, "trapezoidal"):
+		return true, nil
+	case strings.EqualFold(method, "locf"):
+		return false, nil
 	}
-	return a
+	return false, sqlstate.Errorf(pgerrcode.InvalidParameterValue, "the method of time_weight must be 'Linear' or 'LOCF'")
+}
+
+// AreaAt returns that of one point.
+func AreaAt(p Point, linear bool) Area { return Area{Ends: Ends{p, p}, Linear: linear} }
+
+// Extend adds later points, whose times rise.
+func (a *Area) Extend(points []Point, pace Pace) {
+	for _, p := range Paced(points, pace) {
+		a.Sum, a.Last = a.Sum+a.between(a.Last, p), p
+	}
 }
 
 func (a Area) between(from, to Point) float64 {

@@ -12,16 +12,15 @@ type Counter struct {
 	Second, NextToLast Point
 }
 
-// NewCounter needs at least one point, and no two at one time.
-func NewCounter(points []Point, pace Pace) Counter {
-	c := counterAt(points[0])
-	for _, p := range Paced(points[1:], pace) {
+// CounterAt returns that of one point.
+func CounterAt(p Point) Counter { return Counter{Ends: Ends{p, p}, Points: 1} }
+
+// Extend adds later points, whose times rise.
+func (c *Counter) Extend(points []Point, pace Pace) {
+	for _, p := range Paced(points, pace) {
 		c.add(p)
 	}
-	return c
 }
-
-func counterAt(p Point) Counter { return Counter{Ends: Ends{p, p}, Points: 1} }
 
 func (c *Counter) add(p Point) {
 	if p.Value != c.Last.Value {
@@ -46,7 +45,7 @@ func (c Counter) step(from, to Point) Counter {
 	if c.Points < 2 {
 		return c
 	}
-	c = counterAt(from)
+	c = CounterAt(from)
 	c.add(to)
 	return c
 }

@@ -139,6 +139,9 @@ func (w *StatesWriter) Add(time int64, state string) error {
 	return nil
 }
 
+// Len returns about the size of what Encode returns.
+func (w *StatesWriter) Len() int { return len(w.periods) }
+
 // Encode needs at least one point.
 func (w *StatesWriter) Encode() string {
 	return string(wire.AppendUint(wire.AppendBool(nil, w.Numbers), w.count)) + string(w.periods) + string(wire.AppendInt(nil, w.time))

@@ -122,10 +122,12 @@ func (c *Cache) put(key cacheKey, value any, bytes int64) {
 	if c.entries == nil {
 		c.entries = map[cacheKey]*list.Element{}
 	}
-	if c.entries[key] == nil {
+	if element := c.entries[key]; element == nil {
 		c.entries[key], c.held = c.byUse.PushFront(entry), c.held+entry.bytes
-		c.trim()
+	} else if kept := element.Value.(cacheEntry); kept.bytes < entry.bytes {
+		element.Value, c.held = cacheEntry{key, kept.value, entry.bytes}, c.held+entry.bytes-kept.bytes
 	}
+	c.trim()
 }
 
 func (c *Cache) trim() {

@@ -38,6 +38,8 @@ type Spec struct {
 	Descending bool
 	// InOrder adds floats one by one, so that their digits do not depend on how the rows come in batches.
 	InOrder bool
+	// Rising is that of the plan.AggregateCall.
+	Rising bool
 	// Yield is called while a Result takes long. Its error is that Result's.
 	Yield func() error
 	// Hold is asked before memory is taken that can be far more than a batch's. It is given the total, which Footprint leaves out.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgerrcode"
 
@@ -20,9 +19,17 @@ import (
 type signal struct {
 	points []timeline.Point
 	option types.Value
+	// running has the points instead, if they come in order.
+	running summary
 }
 
-// signals is the aggregates of the package timeline. Rows may come in any order, so it keeps them all.
+// summary is that of the points so far.
+type summary interface {
+	Extend(later []timeline.Point, pace timeline.Pace)
+	Encode() string
+}
+
+// signals is the aggregates of the package timeline. Unless rows come in order, it keeps them all.
 // A number that is not finite is left out, as a NULL is.
 type signals struct {
 	states[signal]
@@ -33,12 +40,15 @@ type signals struct {
 	// For state_agg of text or bigint, a point's value is its place in names.
 	names  []string
 	places map[types.Value]int
+	// run is scratch space, and made is the size of the running summaries of states.
+	run  []timeline.Point
+	made int
 }
 
 func newSignals(spec Spec) *signals {
-	s := &signals{spec: spec, option: len(spec.Args) - 1}
+	s := &signals{spec: spec, time: spec.Func.TimeArgument(), option: len(spec.Args) - 1}
 	if spec.Func == plan.TimeWeight {
-		s.time, s.option = 1, 0
+		s.option = 0
 	}
 	return s
 }
@@ -46,11 +56,11 @@ func newSignals(spec Spec) *signals {
 func (s *signals) Resize(n int) {
 	s.states.Resize(n)
 	if n == 0 {
-		s.bytes, s.names, s.places = 0, nil, nil
+		s.bytes, s.made, s.names, s.places = 0, 0, nil, nil
 	}
 }
 
-func (s *signals) Footprint() int { return 56*len(s.states) + s.bytes }
+func (s *signals) Footprint() int { return 72*len(s.states) + s.bytes }
 
 func (s *signals) Add(groups []int32, args []*types.Vector) error {
 	times, values := args[s.time].Ints, args[s.time+1]
@@ -59,10 +69,14 @@ func (s *signals) Add(groups []int32, args []*types.Vector) error {
 			to++
 		}
 		all := &s.states[groups[from]]
-		if all.points == nil {
+		if all.points == nil && all.running == nil {
 			all.option = args[s.option].Get(from)
 		}
-		points := cpu.Grown(all.points, to-from)
+		points := all.points
+		if s.spec.Rising {
+			points = s.run[:0]
+		}
+		points = cpu.Grown(points, to-from)
 		for row := from; row < to; row++ {
 			point := timeline.Point{Time: times[row]}
 			if values.Kind == types.KindFloat {
@@ -74,10 +88,25 @@ func (s *signals) Add(groups []int32, args []*types.Vector) error {
 			}
 			points = append(points, point)
 		}
-		all.points = points
+		if !s.spec.Rising {
+			all.points, s.bytes = points, s.bytes+16*(to-from)
+		} else if s.run = points; len(points) > 0 {
+			if err := s.extend(all, points); err != nil {
+				return err
+			}
+		}
 	}
-	s.bytes += 16 * len(groups)
 	return nil
+}
+
+// extend adds some points to a running summary.
+func (s *signals) extend(all *signal, points []timeline.Point) (err error) {
+	const summaryBytes = 128
+	if all.running == nil {
+		s.bytes += summaryBytes
+	}
+	all.running, err = s.extended(all.running, all.option, points, &s.made, &column.Pace{Yield: s.spec.Yield})
+	return err
 }
 
 func (s *signals) place(state types.Value) int {
@@ -93,20 +122,19 @@ func (s *signals) place(state types.Value) int {
 }
 
 func (s *signals) Result(out *types.Vector) error {
-	pace, made := column.Pace{Yield: s.spec.Yield}, 0
-	return results(out, s.states, func(all *signal) (types.Value, error) {
-		if len(all.points) == 0 {
+	pace, made := column.Pace{Yield: s.spec.Yield}, s.made
+	return results(out, s.states, func(all *signal) (_ types.Value, err error) {
+		var encoded string
+		switch {
+		case all.running != nil:
+			encoded = all.running.Encode()
+		case len(all.points) == 0:
 			return types.Null(), nil
+		default:
+			encoded, err = s.summarize(all, made, &pace)
 		}
-		if err := s.order(all, &pace); err != nil {
-			return types.Null(), err
-		}
-		if err := cmp.Or(timeline.CheckTime(all.points[0].Time), timeline.CheckTime(all.points[len(all.points)-1].Time)); err != nil {
-			return types.Null(), err
-		}
-		summary, err := s.summarize(all, func(bytes int) error { return s.spec.Hold(made + bytes) }, &pace)
-		made += len(summary)
-		return types.NewText(summary), cmp.Or(pace.Err, err, s.spec.Hold(made))
+		made += len(encoded)
+		return types.NewText(encoded), cmp.Or(pace.Err, err, s.spec.Hold(made))
 	})
 }
 
@@ -146,39 +174,83 @@ func (s *signals) order(all *signal, pace *column.Pace) error {
 	return pace.Err
 }
 
-// summarize asks hold for the bytes that it needs, before it takes them.
-func (s *signals) summarize(all *signal, hold func(bytes int) error, pace *column.Pace) (string, error) {
-	switch s.spec.Func {
-	case plan.TimeWeight:
-		method := strings.ToLower(strings.TrimSpace(all.option.Text()))
-		if !slices.Contains([]string{"linear", "trapezoidal", "locf"}, method) {
-			return "", sqlstate.Errorf(pgerrcode.InvalidParameterValue, "the method of time_weight must be 'Linear' or 'LOCF'")
-		}
-		return timeline.NewArea(all.points, method != "locf", pace).Encode(), nil
-	case plan.CounterAgg:
-		return timeline.NewCounter(all.points, pace).Encode(), nil
-	case plan.LTTB:
-		if all.option.IsNull() || all.option.Int() < 3 {
-			return "", sqlstate.Errorf(pgerrcode.InvalidParameterValue, "the resolution of lttb must be at least 3")
-		}
-		// A point is in a list, in a buffer and in the result.
-		const pointBytes = 16 + 2*timeline.MaxPointBytes
-		kept := int(min(all.option.Int(), int64(len(all.points))))
-		if err := hold(pointBytes * kept); err != nil {
+// summarize takes the points that were kept. made is the memory that Hold has been asked for.
+func (s *signals) summarize(all *signal, made int, pace *column.Pace) (string, error) {
+	if err := s.order(all, pace); err != nil {
+		return "", err
+	}
+	if s.spec.Func != plan.LTTB {
+		whole, err := s.extended(nil, all.option, all.points, &made, pace)
+		if err != nil {
 			return "", err
 		}
-		return timeline.EncodePoints(timeline.Downsample(all.points, kept, pace), pace), nil
+		return whole.Encode(), nil
 	}
-	states, name := timeline.StatesWriter{Numbers: s.spec.Args[1] != types.Text, Hold: hold}, ""
-	for i, point := range all.points {
-		if s.names != nil {
-			name = s.names[int(point.Value)]
-		} else if i == 0 || point.Value != all.points[i-1].Value {
+	if err := checkTimes(all.points); err != nil {
+		return "", err
+	}
+	if all.option.IsNull() || all.option.Int() < 3 {
+		return "", sqlstate.Errorf(pgerrcode.InvalidParameterValue, "the resolution of lttb must be at least 3")
+	}
+	// A point is in a list, in a buffer and in the result.
+	const pointBytes = 16 + 2*timeline.MaxPointBytes
+	kept := int(min(all.option.Int(), int64(len(all.points))))
+	if err := s.spec.Hold(made + pointBytes*kept); err != nil {
+		return "", err
+	}
+	return timeline.EncodePoints(timeline.Downsample(all.points, kept, pace), pace), nil
+}
+
+func checkTimes(points []timeline.Point) error {
+	return cmp.Or(timeline.CheckTime(points[0].Time), timeline.CheckTime(points[len(points)-1].Time))
+}
+
+// extended returns a summary, which may be nil, with some later points. It adds to made what a summary of states grows by.
+func (s *signals) extended(earlier summary, option types.Value, points []timeline.Point, made *int, pace *column.Pace) (_ summary, err error) {
+	if err := checkTimes(points); err != nil {
+		return nil, err
+	}
+	switch {
+	case earlier != nil:
+	case s.spec.Func == plan.StateAgg:
+		earlier = &periods{signals: s, StatesWriter: timeline.StatesWriter{Numbers: s.spec.Args[1] != types.Text}}
+	case s.spec.Func == plan.CounterAgg:
+		earlier, points = new(timeline.CounterAt(points[0])), points[1:]
+	default:
+		linear, err := timeline.IsLinear(option.Text())
+		if err != nil {
+			return nil, err
+		}
+		earlier, points = new(timeline.AreaAt(points[0], linear)), points[1:]
+	}
+	if states, ok := earlier.(*periods); ok {
+		others := *made - states.Len()
+		states.Hold = func(bytes int) error { return s.spec.Hold(others + bytes) }
+		states.Extend(points, pace)
+		*made = others + states.Len()
+		return states, cmp.Or(states.err, pace.Err)
+	}
+	earlier.Extend(points, pace)
+	return earlier, pace.Err
+}
+
+// periods is the summary of state_agg.
+type periods struct {
+	timeline.StatesWriter
+	signals *signals
+	err     error
+}
+
+func (p *periods) Extend(later []timeline.Point, pace timeline.Pace) {
+	name := ""
+	for i, point := range timeline.Paced(later, pace) {
+		if p.signals.names != nil {
+			name = p.signals.names[int(point.Value)]
+		} else if i == 0 || point.Value != later[i-1].Value {
 			name = timeline.StateName(types.NewFloat(point.Value))
 		}
-		if err := states.Add(point.Time, name); err != nil || !pace.Step() {
-			return "", err
+		if p.err = p.Add(point.Time, name); p.err != nil {
+			return
 		}
 	}
-	return states.Encode(), nil
 }
