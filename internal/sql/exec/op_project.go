@@ -20,7 +20,12 @@ type filter struct {
 }
 
 func (b builder) filter(n *plan.Filter) operator {
-	input := b.operator(n.Input)
+	var input operator
+	if tests := b.lookupTests(n); tests != nil {
+		input = b.lookup(n.Input, tests)
+	} else {
+		input = b.operator(n.Input)
+	}
 	return &filter{operator: input, retrier: b.retrier(), where: b.predicate(n.Where, input)}
 }
 

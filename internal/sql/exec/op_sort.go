@@ -110,6 +110,9 @@ func (b builder) sort(n *plan.Sort) operator {
 		b.contest = nil
 		return b.operator(n.Input)
 	}
+	if filter := b.sortedOnce(n); filter != nil {
+		return b.filter(filter)
+	}
 	b.contest = &contest{first: n.Keys[0]}
 	b.contest.findStat(n.Input, n.Keys[0].Expr)
 	b.contest.sorter = b.sorter(b.operator(n.Input), n.Keys)

@@ -178,6 +178,13 @@ func (b builder) once(input operator) operator {
 }
 
 func (o *once) run(next sink) error {
+	if err := o.fill(); err != nil {
+		return err
+	}
+	return cmp.Or(o.heldRows.run(next), o.failure)
+}
+
+func (o *once) fill() error {
 	if o.epoch != o.x.epoch {
 		err := o.load()
 		if err != nil && (!o.stops || !isOfOneRow(err)) {
@@ -185,5 +192,5 @@ func (o *once) run(next sink) error {
 		}
 		o.epoch, o.failure = o.x.epoch, err
 	}
-	return cmp.Or(o.heldRows.run(next), o.failure)
+	return nil
 }

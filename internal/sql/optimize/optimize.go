@@ -34,6 +34,8 @@ func (o *optimizer) optimize(root plan.Node, changed []catalog.TableID) plan.Nod
 			o.lastID = max(o.lastID, c.ID)
 		}
 		switch n := n.(type) {
+		case *plan.Scan:
+			o.readsSmallTable = o.readsSmallTable || n.Table.Kind == catalog.GlobalTable
 		case *plan.With:
 			o.lastWith = max(o.lastWith, n.ID)
 		case *plan.Recursion:
@@ -71,7 +73,7 @@ func (o *optimizer) chooseReads(root plan.Node) plan.Node {
 	root = o.everywhere(root, func(n plan.Node) plan.Node { return o.joinAggregates(findUnmatched(dropNullTests(dropSorts(n)))) })
 	root = o.everywhere(root, o.simplifyAggregate)
 	root = o.everywhere(flatten(root), decorrelate)
-	root = o.everywhere(prune(o.push(root, nil)), o.narrowWith)
+	root = o.everywhere(prune(o.push(root, nil)), func(n plan.Node) plan.Node { return o.narrowByOuterRows(o.narrowWith(n)) })
 	root = o.everywhere(root, o.chooseScan)
 	return o.everywhere(root, func(n plan.Node) plan.Node { return o.readLess(o.useKeys(n)) })
 }
@@ -87,7 +89,8 @@ type optimizer struct {
 	// large holds the Withs whose rows are too many to send to the replicas.
 	large map[int]bool
 	// readsRollups says that a scan of one has been chosen.
-	readsRollups bool
+	readsRollups    bool
+	readsSmallTable bool
 }
 
 func (o *optimizer) newColumn(t types.Type) plan.Column {
