@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -19,6 +20,7 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // A role is checked wherever something takes effect, in a catalog that holds every revocation
@@ -98,7 +100,7 @@ func (r rights) allow(user string, needed catalog.Role) error {
 		return sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this needs the role %s, and %q has the role %s", needed, user, role)
 	case needed.Has(catalog.EveryPlant) && r.plants != nil:
 		err := sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this concerns every plant, and %q is limited to some", user)
-		err.Hint = "Such a user cannot truncate, change a small table, or read the views of shoal that name plants."
+		err.Hint = "Such a user cannot truncate, change a table whose key does not start with a plant, or read the views of shoal that name plants."
 		return err
 	}
 	return nil
@@ -107,7 +109,7 @@ func (r rights) allow(user string, needed catalog.Role) error {
 func (r rights) allowReads(reads []catalog.SmallRead) error {
 	for i := 0; i < len(reads) && r.plants != nil; i++ {
 		if read := reads[i]; !r.in.Grants(read, r.who) {
-			why, shown := "it has no device key", "all its rows"
+			why, shown := "its key does not start with a plant", "all its rows"
 			if read.Table.Kind != catalog.GlobalTable {
 				why, shown = "it is refreshed from every plant", "its rows of their plants"
 			}
@@ -137,11 +139,18 @@ func (s *Session) confirmCommit(ctx context.Context) error {
 		plant, _, _ := device.Names()
 		return !plants.Allows(plant)
 	}
-	isEntry := func(m backend.Mutation) bool {
-		table := cmp.Or(t.Catalog, t.named).TableByID(m.Table)
-		return table != nil && table.IsEntries
+	forbidsChange := func(m backend.Mutation) bool {
+		switch table := cmp.Or(t.Catalog, t.named).TableByID(m.Table); {
+		case table != nil && table.IsEntries:
+			return false
+		case table != nil && m.Device == keys.Global && table.StartsWithPlant():
+			return !slices.ContainsFunc(plants, func(plant string) bool {
+				return strings.HasPrefix(m.RowKey, string(types.AppendKey(nil, types.NewText(plant))))
+			})
+		}
+		return forbids(m.Device)
 	}
-	if slices.ContainsFunc(t.Writes.Log, func(m backend.Mutation) bool { return forbids(m.Device) && !isEntry(m) }) ||
+	if slices.ContainsFunc(t.Writes.Log, forbidsChange) ||
 		slices.ContainsFunc(t.Writes.Readings, func(r backend.Reading) bool { return forbids(r.Device) }) {
 		return errNarrowed(s.user)
 	}

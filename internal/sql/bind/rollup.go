@@ -105,6 +105,10 @@ func (b *binder) readParts(n *plan.Aggregate, view *catalog.View) *plan.Scan {
 	}
 	m.checkSignals(n, where)
 	n.Calls = m.takeCalls(n.Calls)
+	for i := range n.Calls {
+		// A join may repeat a part. That counts once in a summary, as a repeated reading does.
+		n.Calls[i].Distinct = n.Calls[i].Func == plan.JoinSummaries && from != plan.Node(m.scan)
+	}
 	states := plan.Map(m.States, func(c plan.AggregateCall) plan.Column { return c.Result })
 	m.scan.Columns, m.scan.Rollup = slices.Concat(m.Columns[:catalog.TimeColumn], []plan.Column{bucket}, states), &m.Rollup
 	return m.scan

@@ -150,6 +150,8 @@ func (b builder) bareExpr(e plan.Expr, from source) operand {
 		return operand{&given{x: b.x, kind: e.Type.Kind(), param: none, constant: e.Value}, perRun}
 	case plan.Param:
 		return operand{&given{x: b.x, kind: e.Type.Kind(), param: int32(e.Index)}, perRun}
+	case plan.SessionPlants:
+		return operand{&sessionPlants{x: b.x}, perRun}
 	case plan.KeyName:
 		return operand{&keyName{number: b.expr(e.Device, from), key: keyColumns{replica: b.x.replica}, part: e.Part}, perRow}
 	case *plan.Call:

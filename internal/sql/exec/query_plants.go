@@ -2,9 +2,12 @@ package exec
 
 import (
 	"slices"
+	"sort"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 // unionReads judges the reads under a union together. It is refused only if they name nothing but other plants.
@@ -61,4 +64,33 @@ func (g *gather) withinPlants(boxes []box, plants catalog.Plants) (allowed []box
 		g.union.refusal, refusal = refusal, nil
 	}
 	return nil, refusal
+}
+
+// sessionPlants evaluates plan.SessionPlants.
+type sessionPlants struct {
+	x   *execution
+	out types.Vector
+}
+
+func (s *sessionPlants) eval(rows) (*types.Vector, error) {
+	s.out.Resize(types.TextArray.Kind(), 1)
+	if plants := s.x.env.Plants; plants == nil {
+		s.out.SetNull(0)
+	} else {
+		s.out.Set(0, types.NewTextArray(plants))
+	}
+	return &s.out, nil
+}
+
+// rangesWithin narrows some ranges of row keys to an array of plants. Both are in order.
+func rangesWithin(ranges []scan.KeyRange, plants types.Value) []scan.KeyRange {
+	allowed := []scan.KeyRange{}
+	for _, plant := range plants.Elements() {
+		own := (&box{{low: keyOf(plant), exact: true}}).keyRange()
+		first := sort.Search(len(ranges), func(i int) bool { return ranges[i].End > own.From })
+		for i := first; i < len(ranges) && ranges[i].From < own.End; i++ {
+			allowed = append(allowed, scan.KeyRange{From: max(ranges[i].From, own.From), End: min(ranges[i].End, own.End)})
+		}
+	}
+	return allowed
 }

@@ -21,6 +21,7 @@ type rowScan struct {
 	// columns are those of the fields and the key.
 	columns scan.Columns
 	keys    *rowKeys
+	plants  operand
 	// devices and ranges are what the current run reads. ranges is nil for all keys.
 	devices []int32
 	ranges  []scan.KeyRange
@@ -37,7 +38,9 @@ type field struct {
 
 func (b builder) rowScan(n *plan.RowScan) operator {
 	s := &rowScan{x: b.x, node: n, filter: b.deviceFilter(n.Devices), key: keyColumns{replica: b.x.replica, set: n.Devices}}
-	s.columns = columnsRead(n)
+	if s.columns = columnsRead(n); n.Plants != nil {
+		s.plants = b.scalar(n.Plants)
+	}
 	s.keys, s.filter.retrier = b.rowKeys(n), b.retrier() && retrier(!n.Backward)
 	s.visit = func(piece scan.Rows) bool {
 		s.err = s.pushPiece(&piece)
@@ -104,6 +107,9 @@ func (s *rowScan) pushChosen(next sink) (err error) {
 	if s.ranges == nil && s.node.Backward {
 		s.ranges = allKeys
 	}
+	if err := s.limitToPlants(); err != nil {
+		return err
+	}
 	switch {
 	case s.ranges == nil:
 		err = s.x.replica.batch.ScanRows(s.read(s.devices), visit)
@@ -111,6 +117,22 @@ func (s *rowScan) pushChosen(next sink) (err error) {
 		err = s.x.replica.batch.ScanKeys(s.read(s.devices), s.ranges, s.node.Backward, visit)
 	}
 	return cmp.Or(err, s.err)
+}
+
+// limitToPlants leaves other plants' rows unread, so that no condition can tell anything of them.
+func (s *rowScan) limitToPlants() error {
+	if s.node.Plants == nil {
+		return nil
+	}
+	plants, err := s.plants.value()
+	if err != nil || plants.IsNull() {
+		return err
+	}
+	if s.ranges == nil {
+		s.ranges = allKeys
+	}
+	s.ranges = rangesWithin(s.ranges, plants)
+	return nil
 }
 
 // unexpired returns a visitor that shows visit only the rows that retention does not hide.
@@ -145,9 +167,9 @@ func (s *rowScan) pushPiece(piece *scan.Rows) error {
 	if s.node.Backward {
 		return s.pushBackward(piece, from, to)
 	}
-	// Searching costs more than testing a few rows, but a page must not repeat any.
+	// Searching costs more than testing a few rows, but a page must not repeat any, and no filter above tests the plants.
 	const rowsPerSearch = 128
-	if s.x.replica.startOf(s.node).key == "" && (s.ranges == nil || to-from < rowsPerSearch*len(s.ranges)*len(s.devices)) {
+	if s.x.replica.startOf(s.node).key == "" && (s.ranges == nil || s.node.Plants == nil && to-from < rowsPerSearch*len(s.ranges)*len(s.devices)) {
 		return s.push(piece, from, to)
 	}
 	for _, device := range s.devices {

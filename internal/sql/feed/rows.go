@@ -129,7 +129,12 @@ func (w *rowWriter) add(diff int64, encoded []byte) error {
 	if w.stored = types.ReadRow(&in, w.stored[:0]); in.Err() != nil {
 		return in.Err()
 	}
-	return w.write(diff, w.Table.Widen(w.stored)[:len(w.Table.Columns)]...)
+	row := w.Table.Widen(w.stored)
+	if w.Plants != nil && !w.Plants.Allows(row[w.Table.PrimaryKey[0]].Text()) {
+		// A small table has all its plants in one span.
+		return nil
+	}
+	return w.write(diff, row[:len(w.Table.Columns)]...)
 }
 
 func (w *rowWriter) addReadings(diff int64, pack []byte) error {

@@ -56,6 +56,14 @@ func (t *rowPlacer) node(n plan.Node) plan.Node {
 		t.ok = t.ok && isSmall(n) && !traits.Volatile
 		return n
 	}
+	if filter, ok := n.(*plan.Filter); ok && isGlobalScan(filter.Input) {
+		// Only the rows that some outer row may want are sent along.
+		own := filter.Input.Output()
+		early, late := partition(plan.Conjuncts(filter.Where), func(e plan.Expr) bool {
+			return isPlain(e) && !hasCall(e) && usesOnly(e, own, plan.ExprTraits(e).Free)
+		})
+		n = &plan.Filter{Input: filtered(filter.Input, early), Where: plan.Conjoin(late...)}
+	}
 	n = plan.Rewriter{Node: t.node, Expr: t.expr}.InNode(n)
 	if devices := devicesOf(n); devices != nil && !t.row.tie(devices) || !canRunAtReplica(n) || t.o.cluster < version.V7 && interpolates(n) {
 		t.ok = false

@@ -293,6 +293,8 @@ func (d *describer) bareExpr(e Expr) string {
 			return name
 		}
 		return fmt.Sprint("#", e.ID)
+	case SessionPlants:
+		return "the session's plants"
 	case KeyName:
 		return d.expr(KeyColumn(e.Part))
 	case Const:

@@ -103,7 +103,15 @@ type RowScan struct {
 	Keys Expr
 	// Backward returns the last key first. The scan then reads at most one device.
 	Backward bool
+	// Plants is nil unless the first column of Key is a plant. It is then an array of the only plants whose rows may be returned, or NULL for all.
+	Plants Expr `since:"7"`
 }
+
+// SessionPlants is the array of the plants that the session is limited to, or NULL. Only the receiving node knows it.
+type SessionPlants struct{}
+
+// ResultType implements Expr.
+func (SessionPlants) ResultType() types.Type { return types.TextArray }
 
 // ShapePosition is the Position of a Field that is a catalog.Column's Shape.
 const ShapePosition = 1 << 16

@@ -70,21 +70,22 @@ func (r Rewriter) series(s Series) Series {
 
 func (r Rewriter) bounds(b Bounds) Bounds { return Bounds{r.expr(b.Times), r.expr(b.Values)} }
 
-func (e Column) rewrite(Rewriter) Expr      { return e }
-func (e Const) rewrite(Rewriter) Expr       { return e }
-func (e Param) rewrite(Rewriter) Expr       { return e }
-func (e KeyName) rewrite(r Rewriter) Expr   { return KeyName{e.Part, r.column(e.Device)} }
-func (e *Call) rewrite(r Rewriter) Expr     { return &Call{e.Func, r.exprs(e.Args), e.Type} }
-func (e *Relabel) rewrite(r Rewriter) Expr  { return &Relabel{r.expr(e.Arg), e.Type} }
-func (e *Compare) rewrite(r Rewriter) Expr  { return &Compare{e.Op, r.expr(e.Left), r.expr(e.Right)} }
-func (e *And) rewrite(r Rewriter) Expr      { return &And{r.exprs(e.Args)} }
-func (e *Or) rewrite(r Rewriter) Expr       { return &Or{r.exprs(e.Args)} }
-func (e *Not) rewrite(r Rewriter) Expr      { return &Not{r.expr(e.Arg)} }
-func (e *Fails) rewrite(r Rewriter) Expr    { return &Fails{r.expr(e.Arg)} }
-func (e *IsNull) rewrite(r Rewriter) Expr   { return &IsNull{r.expr(e.Arg)} }
-func (e *In) rewrite(r Rewriter) Expr       { return &In{r.expr(e.Arg), r.exprs(e.List)} }
-func (e *Coalesce) rewrite(r Rewriter) Expr { return &Coalesce{r.exprs(e.Args)} }
-func (e *Array) rewrite(r Rewriter) Expr    { return &Array{r.exprs(e.Elems), e.Type} }
+func (e Column) rewrite(Rewriter) Expr        { return e }
+func (e Const) rewrite(Rewriter) Expr         { return e }
+func (e Param) rewrite(Rewriter) Expr         { return e }
+func (e SessionPlants) rewrite(Rewriter) Expr { return e }
+func (e KeyName) rewrite(r Rewriter) Expr     { return KeyName{e.Part, r.column(e.Device)} }
+func (e *Call) rewrite(r Rewriter) Expr       { return &Call{e.Func, r.exprs(e.Args), e.Type} }
+func (e *Relabel) rewrite(r Rewriter) Expr    { return &Relabel{r.expr(e.Arg), e.Type} }
+func (e *Compare) rewrite(r Rewriter) Expr    { return &Compare{e.Op, r.expr(e.Left), r.expr(e.Right)} }
+func (e *And) rewrite(r Rewriter) Expr        { return &And{r.exprs(e.Args)} }
+func (e *Or) rewrite(r Rewriter) Expr         { return &Or{r.exprs(e.Args)} }
+func (e *Not) rewrite(r Rewriter) Expr        { return &Not{r.expr(e.Arg)} }
+func (e *Fails) rewrite(r Rewriter) Expr      { return &Fails{r.expr(e.Arg)} }
+func (e *IsNull) rewrite(r Rewriter) Expr     { return &IsNull{r.expr(e.Arg)} }
+func (e *In) rewrite(r Rewriter) Expr         { return &In{r.expr(e.Arg), r.exprs(e.List)} }
+func (e *Coalesce) rewrite(r Rewriter) Expr   { return &Coalesce{r.exprs(e.Args)} }
+func (e *Array) rewrite(r Rewriter) Expr      { return &Array{r.exprs(e.Elems), e.Type} }
 
 func (e *Quantified) rewrite(r Rewriter) Expr {
 	return &Quantified{e.Op, e.Func, e.All, r.expr(e.Arg), r.expr(e.Array)}
@@ -177,7 +178,7 @@ func (n *Gather) rewrite(r Rewriter) Node {
 
 func (n *RowScan) rewrite(r Rewriter) Node {
 	scan := *n
-	scan.Devices, scan.Keys = r.devices(n.Devices), r.expr(n.Keys)
+	scan.Devices, scan.Keys, scan.Plants = r.devices(n.Devices), r.expr(n.Keys), r.expr(n.Plants)
 	return &scan
 }
 

@@ -9,10 +9,7 @@ import (
 	"shoal/internal/values/sqlstate"
 )
 
-type summary interface {
-	comparable
-	Edges() Ends
-}
+type summary interface{ Edges() Ends }
 
 type joinable[S any] interface {
 	summary
@@ -36,10 +33,6 @@ func inOrder[S summary](encoded []string, decode func(string) (S, error), pace P
 		return cmp.Compare(a.Edges().First.Time, b.Edges().First.Time)
 	})
 	for i := 0; i < len(parts) && err == nil && pace.Step(); i++ {
-		if i > 0 && parts[i] == parts[i-1] {
-			// A repeat counts once, as that of a point does.
-			continue
-		}
 		if i > 0 && parts[i].Edges().First.Time <= parts[i-1].Edges().Last.Time {
 			refusal := sqlstate.Errorf(pgerrcode.CardinalityViolation, "rollup was given summaries whose times overlap")
 			refusal.Hint = "Each group must be one signal. Group by device and sensor too."

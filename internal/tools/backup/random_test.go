@@ -203,6 +203,10 @@ func (m *schemaMaker) rollUp() {
 		client.Quote(name+" r"), pick(m, "1 s", "1 month"), table, pick(m, "", " LEFT JOIN "+client.Quote(m.table())+" USING (plant, line, device)")) {
 		m.views = append(m.views, name+" r")
 	}
+	if m.try("CREATE MATERIALIZED VIEW %s WITH (timescaledb.continuous) AS SELECT plant, line, device, s, time_bucket('1 month', t) AS a, state_agg(t, v) AS b, "+
+		"counter_agg(t, length(s)) AS c, time_weight('linear', t, length(s)) AS status FROM %s r (plant, line, device, s, t, v) GROUP BY 1, 2, 3, 4, 5", client.Quote(name+" s"), table) {
+		m.views = append(m.views, name+" s")
+	}
 	if m.IntN(3) == 0 && m.try("ALTER TABLE %s SET (retention = '%d s')", table, time.Now().Unix()-1_700_000_000-int64(len(m.done)/5)) {
 		m.try("SELECT shoal.free_expired('%s')", table)
 		m.try("ALTER TABLE %s RESET (retention)", table)

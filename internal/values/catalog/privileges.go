@@ -16,13 +16,13 @@ const (
 
 // RoleFor returns the rights that a privilege on a table takes. Reading may take a grant too.
 func (c *Catalog) RoleFor(p Privilege, table *Table) Role {
-	isSmall, isSeries := table.Kind == GlobalTable, table.Kind == SeriesTable
+	isSeries := table.Kind == SeriesTable
 	switch {
 	case p == Select:
 		return ReadRole
 	case !slices.Contains([]Privilege{Insert, Update, Delete, Truncate}, p), isSeries && (p == Delete || p == Truncate):
 		return AdminRole
-	case isSmall || p == Truncate:
+	case c.IsShared(table) || p == Truncate:
 		return WriteRole | EveryPlant
 	case p == Insert && (isSeries || c.Owner(table) != nil):
 		return IngestRole
