@@ -48,15 +48,21 @@ func (l *lap) writeExpiring(ctx context.Context) error {
 	if l.retention == 0 {
 		return nil
 	}
+	return eventually(ctx, "write readings that are about to expire", func() error { return l.anyNode().post(ctx, l.nextExpiring()) })
+}
+
+// nextExpiring returns the lines of a new sensor. Those of a failed attempt may have expired, and some may have been saved.
+func (l *lap) nextExpiring() string {
+	l.expiring = fmt.Sprint("expiring", time.Now().UnixNano())
 	l.firstExpiring = time.Now().Truncate(time.Millisecond).Add(2*time.Second - l.retention)
 	var lines strings.Builder
 	for d := range device(devices) {
 		for i := range time.Duration(expiringCount) {
-			fmt.Fprintf(&lines, "torture_probes,plant=%s,line=%s,device=%s,sensor=lap%d value=1 %d\n",
-				d.plant(), d.line(), d.name(), l.number, l.firstExpiring.Add(i*expiringStep).UnixNano())
+			fmt.Fprintf(&lines, "torture_probes,plant=%s,line=%s,device=%s,sensor=%s value=1 %d\n",
+				d.plant(), d.line(), d.name(), l.expiring, l.firstExpiring.Add(i*expiringStep).UnixNano())
 		}
 	}
-	return eventually(ctx, "write readings that are about to expire", func() error { return l.anyNode().post(ctx, lines.String()) })
+	return lines.String()
 }
 
 // readExpiring checks that one query sees one cutoff on every range, and that
@@ -66,7 +72,7 @@ func (l *lap) readExpiring(ctx context.Context) {
 		return
 	}
 	n := l.anyNode()
-	result, err := n.query(ctx, fmt.Sprintf("SELECT count(*), min(ts) FROM torture_probes WHERE %s AND sensor = 'lap%d' GROUP BY plant, line, device", allDevices, l.number))
+	result, err := n.query(ctx, fmt.Sprintf("SELECT count(*), min(ts) FROM torture_probes WHERE %s AND sensor = '%s' GROUP BY plant, line, device", allDevices, l.expiring))
 	if err != nil {
 		return
 	}

@@ -54,7 +54,9 @@ type lap struct {
 	*arena
 	number int
 	// since is an SQL literal no later than any of the lap's readings.
-	since         string
+	since string
+	// The sensor expiring has readings from firstExpiring on.
+	expiring      string
 	firstExpiring time.Time
 	// ending is cancelled to make clients stop after their present operation.
 	ending context.Context // It is a signal, and limits no request.
