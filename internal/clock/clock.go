@@ -143,6 +143,7 @@ func (c *Clock) lock() {
 	c.readLife()
 	if c.now > due {
 		c.silence.excuse(c.now-due, c.now)
+		c.waiters.excuse(c.now - due)
 	}
 }
 

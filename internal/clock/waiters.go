@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"shoal/internal/system/wait"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -111,6 +112,20 @@ func (w *waiters) serveStamps(reached topology.Stamp) {
 		w.finish(func() { done(nil) })
 	}
 	w.stamps = slices.Delete(w.stamps, 0, n)
+}
+
+// excuse takes a time for which this node's own timer was late. Those who waited meanwhile could not be answered.
+func (w *waiters) excuse(late time.Duration) {
+	if late < wait.Pause {
+		return
+	}
+	late = min(late, wait.MostExcused)
+	for i := range w.reads {
+		w.reads[i].since += late
+	}
+	for i := range w.stamps {
+		w.stamps[i].since += late
+	}
 }
 
 // expire fails those who have waited since before the given time.

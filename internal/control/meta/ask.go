@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/clock"
 	"shoal/internal/network/transport"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -45,7 +46,7 @@ func (c *Client) ask(ctx context.Context, r request) (reply, error) {
 }
 
 func (c *Client) askWithin(ctx context.Context, limit time.Duration, r request) (reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+	ctx, cancel := wait.WithTimeout(ctx, limit)
 	defer cancel()
 	began := time.Now()
 	hedgeAfter, first := readHedgeAfter, &c.reader

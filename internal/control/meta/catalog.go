@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -28,7 +29,7 @@ func (c *Client) CatalogAt(ctx context.Context, version uint64) (*catalog.Catalo
 	if current := c.Catalog(); current.Version >= version {
 		return current, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := wait.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	began := time.Now()
 	for {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/system/cpu"
+	"shoal/internal/system/wait"
 )
 
 // Scheduler is the router's only source of time, chance, concurrency and
@@ -19,7 +20,7 @@ type Scheduler interface {
 	Random() uint64
 	// Go starts a task.
 	Go(task func())
-	// WithTimeout is context.WithTimeout by the Scheduler's time.
+	// WithTimeout is context.WithTimeout by the Scheduler's time, which may leave out the process's pauses.
 	WithTimeout(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc)
 }
 
@@ -40,5 +41,5 @@ func New() Scheduler {
 func (*goroutines) Random() uint64 { return rand.Uint64() }
 
 func (*goroutines) WithTimeout(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, limit)
+	return wait.WithTimeout(ctx, limit)
 }
