@@ -6,4 +6,4 @@
 
 **Cause.** A merge's `HoldAfterOrder` also holds up `moveForZones`. In a later run, the move for the zone came 60.3 s after that for the merge.
 
-**Open.** No fix was tried, and only `zones` shows it.
+**Fix.** No hold applies to a move for zones, since no order may crowd a zone, and a merge under way gives way to one. `TestARangeThatIsHeldForAMergeStillGetsAReturnedZonesVoter` guards it.

@@ -338,8 +338,8 @@ func (b *Balancer) startJobLocked(ctx context.Context, now time.Duration, r *led
 	if step, ok := b.viewLocked().Demotion(r.state.Range); ok && r.demoting.free(now) {
 		b.runLocked(ctx, r, &r.demoting, retryAfter, func() error { return b.execute(ctx, step, false) })
 	}
-	if r.tending.running && r.endMerge != nil && b.viewLocked().LacksVoter(r.state.Range) {
-		// A merge waits for its neighbour's moves, however long they take. A repair must not.
+	if r.tending.running && r.endMerge != nil && (b.viewLocked().LacksVoter(r.state.Range) || b.viewLocked().CrowdsZone(&r.state)) {
+		// A merge waits for its neighbour's moves, however long they take. A repair must not, nor a zone that has returned.
 		r.endMerge()
 	}
 	if changing || r.spreading.running || !r.tending.free(now) {

@@ -16,6 +16,7 @@ import (
 // ChooseKeepers returns, in ascending order, the nodes that should keep the clock: one,
 // three or five, as the machines allow, and spread over the zones. A keeper stays
 // unless it is dead or draining, or another node would spread them better. They become five only if five machines are live.
+// Rounds wait for no one keeper, so slow ones are replaced only once there are two. Newcomers are on the machines that lose least time to their hosts.
 // Three become two while one's machine is silent and nothing can replace it, so that the others can reboot.
 func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.NodeID {
 	var candidates, staying, working, live []backend.NodeStatus
@@ -52,6 +53,10 @@ func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.Nod
 	if count == 1 && len(current.Nodes()) == 2 && awaitsThirdMachine(nodes) {
 		count = 2
 	}
+	slowKeepers := len(slices.DeleteFunc(slices.Clone(live), func(node backend.NodeStatus) bool { return !node.Slow || !current.Contains(node.ID) }))
+	stays := func(node backend.NodeStatus) bool {
+		return current.Contains(node.ID) && (!node.Slow || slowKeepers < 2)
+	}
 	var silent []topology.NodeID
 	for range count {
 		best := slices.MinFunc(candidates, func(a, b backend.NodeStatus) int {
@@ -59,9 +64,12 @@ func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.Nod
 				trueLast(isGoing(a), isGoing(b)),
 				trueLast(a.State == backend.NodeDraining, b.State == backend.NodeDraining),
 				cmp.Compare(inZone[a.Zone], inZone[b.Zone]),
+				trueLast(!stays(a), !stays(b)),
+				trueLast(a.Slow, b.Slow),
 				trueLast(!current.Contains(a.ID), !current.Contains(b.ID)),
 				// A large cluster would move the data away.
 				trueLast(holdsData[a.Machine], holdsData[b.Machine]),
+				cmp.Compare(int(a.MachineStolen/stolenStep), int(b.MachineStolen/stolenStep)),
 				cmp.Compare(a.ID, b.ID))
 		})
 		chosen = append(chosen, best.ID)
@@ -77,6 +85,9 @@ func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.Nod
 	slices.Sort(chosen)
 	return chosen
 }
+
+// Smaller differences in stolen time than stolenStep come and go.
+const stolenStep = 0.1
 
 func awaitsThirdMachine(nodes []backend.NodeStatus) bool {
 	members := slices.DeleteFunc(slices.Clone(nodes), func(node backend.NodeStatus) bool { return node.State == backend.NodeRemoved })

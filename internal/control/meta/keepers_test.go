@@ -114,3 +114,17 @@ func TestThreeKeepersAreTwoWhileAMachineIsSilent(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoSlowKeepersAreReplacedByThePromptestMachines(t *testing.T) {
+	var nodes []backend.NodeStatus
+	for i, stolen := range []float64{0.5, 0.5, 0.2, 0, 0, 0.25, 0.02, 0.5, 0.01} {
+		nodes = append(nodes, backend.NodeStatus{Node: topology.Node{ID: topology.NodeID(i + 1), Machine: fmt.Sprint(i)}, State: backend.NodeLive})
+		nodes[i].MachineStolen = stolen
+	}
+	for slow, want := range [][]topology.NodeID{{1, 2, 3, 4, 5}, {3, 4, 5, 7, 9}} {
+		nodes[slow].Slow = true
+		if got := ChooseKeepers(clock.FirstSet(1, 2, 3, 4, 5), nodes); !slices.Equal(got, want) {
+			t.Errorf("with %d slow keepers, got %v", slow+1, got)
+		}
+	}
+}

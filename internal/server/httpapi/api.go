@@ -64,8 +64,8 @@ type Config struct {
 	AwaitTurn backend.AwaitTurn
 	// Closed, if set, returns why the node serves no client yet, or nil. Its metrics are served in any case.
 	Closed func() error
-	// Ready returns why the node should not be sent work, or nil.
-	Ready func(ctx context.Context) error
+	// Ready returns why the node is not doing its whole share, or nil, and Serving why clients would do better elsewhere.
+	Ready, Serving func(ctx context.Context) error
 	// DescribeWait, if set, returns backend.DescribeWait of the cluster's nodes.
 	DescribeWait func() string
 	Log          *slog.Logger
@@ -97,7 +97,8 @@ func NewServer(config Config) *Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /ping", servePing)
 	mux.HandleFunc("GET /health", serveHealth)
-	mux.HandleFunc("GET /ready", a.serveReady)
+	mux.HandleFunc("GET /ready", a.serveCheck("ready", a.Ready))
+	mux.HandleFunc("GET /serving", a.serveCheck("serving", a.Serving))
 	mux.Handle("POST /refused", a.require(catalog.IngestRole, a.serveRefused))
 	mux.Handle("GET /destination", a.require(catalog.IngestRole, a.serveDestination))
 	mux.Handle("PUT /claims", a.require(catalog.IngestRole, a.serveClaims))
@@ -237,12 +238,14 @@ func (a *api) guard(role catalog.Role, serve http.HandlerFunc) http.Handler {
 	return a.authorise(role, func(w http.ResponseWriter, r *http.Request, _ caller) { serve(w, r) })
 }
 
-func (a *api) serveReady(w http.ResponseWriter, r *http.Request) {
-	if err := a.Ready(r.Context()); err != nil {
-		writeError(w, http.StatusServiceUnavailable, err.Error())
-		return
+func (a *api) serveCheck(status string, check func(context.Context) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := check(r.Context()); err != nil {
+			writeError(w, http.StatusServiceUnavailable, err.Error())
+			return
+		}
+		writeJSON(w, http.StatusOK, map[string]any{"status": status, "node_id": a.Node})
 	}
-	writeJSON(w, http.StatusOK, map[string]any{"status": "ready", "node_id": a.Node})
 }
 
 // serveInfluxQuery accepts the CREATE DATABASE that InfluxDB 1 clients start with.

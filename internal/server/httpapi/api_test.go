@@ -201,7 +201,7 @@ func TestEveryCallChecksCredentials(t *testing.T) {
 		callers[rank] = []string{basic(role+"_user", "secret"), "Token " + queryText(t, admin, fmt.Sprintf("SELECT shoal.create_token('%[1]s', '%[1]s')", role))}
 	}
 	for call, needed := range map[string]int{
-		"GET /health": 0, "GET /ready": 0, "GET /ping": 0, "GET /console/": 0,
+		"GET /health": 0, "GET /ready": 0, "GET /serving": 0, "GET /ping": 0, "GET /console/": 0,
 		"GET /metrics": 1, "GET /console/overview?since=0": 1, "POST /console/sql": 1, "POST /query?q=CREATE+DATABASE+d": 1,
 		"POST /write": 2, "POST /api/v2/write": 2,
 		"GET /debug/pprof/heap": 3, "GET /debug/pprof/trace?seconds=0.01": 3,

@@ -17,13 +17,15 @@ func serveHealth(w http.ResponseWriter, _ *http.Request) {
 }
 
 // AnswerProbe serves one request to a node that has no Server yet, and returns once it has closed the connection.
-// Only /health and /ready are answered, so that other clients go on to another node.
+// Only /health, /ready and /serving are answered, so that other clients go on to another node.
 func AnswerProbe(connection net.Conn) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /health", serveHealth)
-	mux.HandleFunc("GET /ready", func(w http.ResponseWriter, _ *http.Request) {
-		writeError(w, http.StatusServiceUnavailable, "this node is starting, or waits to join a cluster; a new cluster needs `shoal found`")
-	})
+	for _, pattern := range []string{"GET /ready", "GET /serving"} {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, _ *http.Request) {
+			writeError(w, http.StatusServiceUnavailable, "this node is starting, or waits to join a cluster; a new cluster needs `shoal found`")
+		})
+	}
 	mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 	listener := &loneListener{waiting: make(chan net.Conn, 1), address: connection.LocalAddr()}
 	listener.waiting <- connection

@@ -35,7 +35,7 @@ func (n *Node) answerProbe(connection net.Conn) {
 
 // Ready returns nil if the node can take a snapshot, is doing its share of the clock's
 // work, has every replica that the ranges count on it or its zone for, with its history, and holds no range that lacks a majority.
-// None of its voters is suspect. It may then be sent clients, and the next node may be restarted or rebooted.
+// None of its voters is suspect. The next node may then be restarted or rebooted.
 func (n *Node) Ready(ctx context.Context) error {
 	if err := n.migration.Pending(); err != nil {
 		return errors.Join(n.Err(), err)
@@ -47,6 +47,18 @@ func (n *Node) Ready(ctx context.Context) error {
 	if wait := n.describeWait(); wait != "" {
 		return fmt.Errorf("%w: %s", err, wait)
 	}
+	return err
+}
+
+// Serving returns nil if the node is as good a place for clients as most. It needs no replicas for that. At most about a third of a zone's nodes are slow.
+func (n *Node) Serving(ctx context.Context) error {
+	if err := errors.Join(n.Err(), n.migration.Pending(), n.checkCertificate()); err != nil {
+		return err
+	}
+	if n.gossip.Load(n.ID()).Slow {
+		return errors.New("this node's machine has lately lost far more of its time to its host than most have")
+	}
+	_, err := n.router.Snapshot(ctx)
 	return err
 }
 

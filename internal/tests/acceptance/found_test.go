@@ -29,8 +29,10 @@ func TestAWaitingNodeIsHealthyButNotReady(t *testing.T) {
 	start(t, s.node(1, 1))
 	s.awaitStatus(1, "/health", http.StatusOK)
 	s.awaitStatus(1, "/ready", http.StatusServiceUnavailable)
+	s.awaitStatus(1, "/serving", http.StatusServiceUnavailable)
 	s.found(1)
 	s.awaitStatus(1, "/ready", http.StatusOK)
+	s.awaitStatus(1, "/serving", http.StatusOK)
 }
 
 func TestFoundingAgainChangesNothing(t *testing.T) {

@@ -44,6 +44,8 @@ type Cluster struct {
 	cpu, work, weight float64
 	// busy is the MachineBusy of a quiet machine.
 	busy float64
+	// stolen is the MachineStolen of the middle one.
+	stolen float64
 	// rangeWeight is the mean over the ranges.
 	rangeWeight float64
 	// shunned nodes have lately failed to take a replica.
@@ -67,7 +69,8 @@ func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
 	}
 	c.machines, c.zones = backend.SpreadMachines(staying), len(zones)
 	c.cells, c.cellWeights, c.cellSizes, c.cellRoom = AssignCells(nodes), map[Cell]int64{}, map[Cell]int64{}, map[Cell]int64{}
-	c.busy = quietBusy(c.live)
+	c.busy = quantile(c.live, quietQuantile, func(node *backend.NodeStatus) float64 { return node.MachineBusy })
+	c.stolen = quantile(c.live, 0.5, func(node *backend.NodeStatus) float64 { return node.MachineStolen })
 	unfit := unfitNodes(nodes, c.cells)
 	needed, cells := measureNeed(c.live, c.busy), orderCells(c.live, c.cells, unfit)
 	c.pool, c.core = choosePool(c.live, cells, needed.forLoad, poolSlack), choosePool(c.live, cells, needed.forData, 1)

@@ -33,6 +33,8 @@ const (
 	// Tries is how many steps a leader may propose for a range in one tick, while nodes
 	// decline them.
 	Tries = 4
+	// refillAfter lets a zone that has returned drop its stale replicas before it takes new ones.
+	refillAfter = 2 * time.Second
 	// HoldAfterOrder is how long a range stays where it was told to go.
 	HoldAfterOrder = time.Minute
 )
@@ -125,9 +127,11 @@ func voters(r *topology.Range) []topology.NodeID {
 type Planner struct {
 	random *rand.Rand
 	// Each is the last time at which its condition was false.
-	hotSince, coolSince, crowdedSince time.Duration
+	hotSince, coolSince, crowdedSince, starvedSince time.Duration
 	// survivors is how many nodes were live at the last tick, if that was in an outage.
 	survivors int
+	// returnedAt is when one of the others last came back, or 0.
+	returnedAt time.Duration
 	// The writes that fill a range are no sign of a hot spot.
 	growth, clusterGrowth growth
 	// generation is the range's. reshapedAt is when that last changed, or 0.
@@ -150,7 +154,7 @@ func (g *growth) observe(now time.Duration, size float64) {
 
 // NewPlanner starts to plan for a range. Times count from any fixed moment.
 func NewPlanner(now time.Duration, random *rand.Rand) *Planner {
-	return &Planner{random: random, hotSince: now, coolSince: now, crowdedSince: now, leadingSince: now, weighFrom: now + handOverWait}
+	return &Planner{random: random, hotSince: now, coolSince: now, crowdedSince: now, starvedSince: now, leadingSince: now, weighFrom: now + handOverWait}
 }
 
 // Piece returns the planner of a piece of the range. It remembers for how long the
@@ -193,8 +197,7 @@ func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
 		p.coolSince = now
 	}
 	if p.survivors > 0 && len(c.live) > p.survivors {
-		// A zone returns node by node. Until all are known, the first would get every voter.
-		p.holdUntil = max(p.holdUntil, now+CoolAfter)
+		p.holdUntil, p.returnedAt = max(p.holdUntil, now+CoolAfter), now
 	}
 	if p.survivors = 0; c.outage {
 		p.survivors = len(c.live)
@@ -211,6 +214,9 @@ func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
 	p.generation = r.Generation
 	if len(c.crowdedVoters(r)) == 0 {
 		p.crowdedSince = now
+	}
+	if c.starvedVoter(r) == 0 {
+		p.starvedSince = now
 	}
 }
 
@@ -230,7 +236,7 @@ func (p *Planner) Spread(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 // while no change to the range is under way.
 func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	rules := []rule{p.repair}
-	if r.Settled && r.CaughtUp && !p.Held(now) {
+	if r.Settled && r.CaughtUp {
 		rules = append(rules, p.moveForZones)
 	}
 	if c.Balancing {
@@ -245,7 +251,7 @@ func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 		// The members of such a range may well lag until it has left them.
 		rules = append(rules, p.moveHome, p.moveForWeight, p.moveForZones, p.moveForLoad)
 	case r.CaughtUp:
-		rules = append(rules, p.moveHome, p.leadFromPromptest, p.moveForRelief, p.moveForLoad, p.moveForWeight, p.moveToPool, p.moveLeader)
+		rules = append(rules, p.moveHome, p.leadFromPromptest, p.moveForRelief, p.moveOffStarved, p.moveForLoad, p.moveForWeight, p.moveToPool, p.moveLeader)
 	}
 	return firstStep(now, r, c, rules...)
 }

@@ -73,16 +73,16 @@ func mostCaused(node *backend.NodeStatus) float64 {
 
 func holdsData(node *backend.NodeStatus) bool { return node.Weight > int64(node.Replicas)*Weight(0, 0) }
 
-func quietBusy(nodes []*backend.NodeStatus) float64 {
+func quantile(nodes []*backend.NodeStatus, q float64, measure func(*backend.NodeStatus) float64) float64 {
 	if len(nodes) == 0 {
 		return 0
 	}
-	busy := make([]float64, len(nodes))
+	all := make([]float64, len(nodes))
 	for i, node := range nodes {
-		busy[i] = node.MachineBusy
+		all[i] = measure(node)
 	}
-	slices.Sort(busy)
-	return busy[int(quietQuantile*float64(len(busy)))]
+	slices.Sort(all)
+	return all[int(q*float64(len(all)))]
 }
 
 // unfitNodes returns those on the machines of the clock's keepers, and the rest of any cell that is too small without them.
@@ -149,7 +149,7 @@ func (c *Cluster) isStrained(node *backend.NodeStatus) bool {
 
 // isRoomy reports whether a node can take voters without becoming strained.
 func (c *Cluster) isRoomy(node *backend.NodeStatus) bool {
-	return node.Fill < roomyFill && node.MachineBusy < max(roomyBusy, c.busy+roomyLead)
+	return node.Fill < roomyFill && node.MachineBusy < max(roomyBusy, c.busy+roomyLead) && !c.isStarved(node)
 }
 
 // canBear reports whether a node can take a voter that belongs in its cell. To put that elsewhere would move the whole range.

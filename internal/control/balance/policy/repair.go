@@ -107,6 +107,11 @@ func (c *Cluster) crowdsZone(r *Range, id topology.NodeID) bool {
 	return c.inZone(c.node(id).Zone, voters(r.Range)) > (len(r.Replicas)+c.zones-1)/max(c.zones, 1)
 }
 
+// CrowdsZone reports whether some zone has more than its share of a range's voters, none of which is on its way in or out.
+func (c *Cluster) CrowdsZone(r *Range) bool {
+	return AtRest(r.Range) && slices.ContainsFunc(voters(r.Range), func(id topology.NodeID) bool { return c.crowdsZone(r, id) })
+}
+
 // UndoesSpread reports whether a move would take a voter that can stay to a zone that has more of the others. None is planned
 // or allowed that does, so such a move began while its voter was dead or draining.
 func (c *Cluster) UndoesSpread(r *topology.Range, from, to topology.NodeID) bool {
@@ -114,8 +119,8 @@ func (c *Cluster) UndoesSpread(r *topology.Range, from, to topology.NodeID) bool
 	return c.node(from).State == backend.NodeLive && !c.SharesMachine(from, others) && c.inZone(c.node(to).Zone, others) > c.inZone(c.node(from).Zone, others)
 }
 
-// moveForZones spreads voters over zones that had no live node when they were placed.
-func (p *Planner) moveForZones(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
+// moveForZones spreads voters over zones that had no live node when they were placed. No order holds that up, since none may crowd a zone.
+func (p *Planner) moveForZones(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	current := voters(r.Range)
 	atHome := c.atHome(r)
 	strays := slices.DeleteFunc(voters(r.Range), func(id topology.NodeID) bool { return atHome(c.node(id)) })
@@ -125,7 +130,7 @@ func (p *Planner) moveForZones(_ time.Duration, r *Range, c *Cluster) (Step, boo
 		}
 		zone := c.node(id).Zone
 		together := c.inZone(zone, current)
-		if to := p.placeForRepair(r, id, c); to != nil && c.inZone(to.Zone, current) < together-1 {
+		if to := p.placeForRepair(r, id, c); to != nil && c.inZone(to.Zone, current) < together-1 && p.mayRefill(now, c, atHome(to)) {
 			return Step{
 				Kind: Move, From: id, To: to.ID,
 				Claim:  &Claim{Range: r.ID, Purpose: ForZones, Weight: r.weight()},
@@ -134,4 +139,11 @@ func (p *Planner) moveForZones(_ time.Duration, r *Range, c *Cluster) (Step, boo
 		}
 	}
 	return Step{}, false
+}
+
+// mayRefill reports whether a node may take a voter for its zone's sake. A zone returns node by node,
+// and the first would get every voter. So for a while, only a node of the range's own cell does.
+func (p *Planner) mayRefill(now time.Duration, c *Cluster, atHome bool) bool {
+	since := now - p.returnedAt
+	return p.returnedAt == 0 || since >= CoolAfter || atHome && c.cells != nil && since >= refillAfter
 }

@@ -231,3 +231,11 @@ func TestPiecesOfALineThatWouldBeCutAgainDoNotMerge(t *testing.T) {
 		}
 	}
 }
+
+func TestARangeThatIsHeldForAMergeStillGetsAReturnedZonesVoter(t *testing.T) {
+	c, r, p := NewCluster(nodesAt("a1 a2 b1 c1"), true), settledOn(1, 2, 3), NewPlanner(0, rand.New(rand.NewPCG(1, 1)))
+	p.Hold(time.Hour)
+	if step, _ := p.Next(time.Hour+time.Second, r, c); step.Kind != Move || step.To != 4 || !c.CrowdsZone(r) {
+		t.Errorf("the step is %+v", step)
+	}
+}

@@ -86,3 +86,18 @@ func TestAZoneThatReturnsToBusyMachinesIsRefilledGently(t *testing.T) {
 		}
 	}
 }
+
+func TestVotersLeaveAMachineThatIsStarvedForLongAndStayAway(t *testing.T) {
+	s, traffic := New(Config{Seed: 1, Nodes: 9, Zones: 3, Fleet: fleet, Trace: tracer(t)}), Traffic{}
+	s.Run(time.Minute, traffic)
+	before := s.Nodes()[4].Replicas
+	traffic.Stolen = map[topology.NodeID]float64{5: 0.5}
+	if s.Run(4*time.Minute, traffic); before == 0 || s.Nodes()[4].Replicas != before || s.Nodes()[4].Leaders > 0 {
+		t.Fatalf("after a short spell, a node with %d replicas has %+v", before, s.Nodes()[4].NodeLoad)
+	}
+	s.Run(time.Duration(2+before)*time.Minute, traffic)
+	clear(s.Steps)
+	if s.Run(time.Minute, traffic); s.Nodes()[4].Replicas > 0 || len(s.Steps) > 0 {
+		t.Errorf("it has %d replicas left, and the last minute took %v", s.Nodes()[4].Replicas, s.Steps)
+	}
+}

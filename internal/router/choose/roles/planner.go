@@ -107,7 +107,7 @@ type Planner struct {
 func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 	p.measure(now, traffic)
 	if known.Size <= DirectLimit || len(known.Live) <= DirectLimit/2 || len(known.Table.Teams) == 0 {
-		return Plan{}
+		return Plan{Slow: p.isSlow(now, known)}
 	}
 	v := p.newVantage(known)
 	plan := Plan{Large: true, RoutingMillisPerSecond: p.routing, Slow: p.isSlow(now, known)}
