@@ -4,8 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
+	"shoal/internal/system/cpu"
 )
 
 const (
@@ -25,7 +24,7 @@ const (
 // kernel for packets, other nodes, other programs, or a virtual machine's host.
 type machineMeter struct {
 	measuredAt time.Duration
-	spent      coreSeconds
+	spent      cpu.MachineTime
 	// last and mean are shares of the cores' time.
 	last, mean float64
 	// stolen is a share of the time that was not idle.
@@ -37,19 +36,19 @@ type machineMeter struct {
 // cores that the node uses, and 0 on a system with no /proc.
 func (m *machineMeter) busy(now time.Duration, own float64) float64 {
 	if elapsed := now - m.measuredAt; elapsed >= quietInterval || elapsed >= machineInterval && own >= quietShare {
-		m.record(now, readCores(), own)
+		m.record(now, cpu.ReadMachineTime(), own)
 	}
 	return min(m.last, m.mean)
 }
 
-func (m *machineMeter) record(now time.Duration, spent coreSeconds, own float64) {
-	if total := spent.total - m.spent.total; m.spent.total > 0 && total > 0 {
+func (m *machineMeter) record(now time.Duration, spent cpu.MachineTime, own float64) {
+	if total := spent.Total - m.spent.Total; m.spent.Total > 0 && total > 0 {
 		weight := func(memory time.Duration) float64 {
 			return -math.Expm1(-(now - m.measuredAt).Seconds() / memory.Seconds())
 		}
-		m.last = max(1-(spent.idle-m.spent.idle)/total, min(own, 1))
+		m.last = max(1-(spent.Idle-m.spent.Idle)/total, min(own, 1))
 		m.mean += (m.last - m.mean) * weight(busyMemory)
-		rise := (spent.stolen-m.spent.stolen)/total/max(m.last, leastSample) - m.stolen
+		rise := (spent.Stolen-m.spent.Stolen)/total/max(m.last, leastSample) - m.stolen
 		m.stolen += max(rise*weight(busyMemory), rise*weight(stolenMemory))
 	}
 	m.measuredAt, m.spent, m.readings = now, spent, m.readings+1
@@ -62,24 +61,4 @@ func (m *machineMeter) latest() float64 {
 		return 1
 	}
 	return m.last
-}
-
-// coreSeconds is how some cores have spent their time.
-type coreSeconds struct{ idle, stolen, total float64 }
-
-func readCores() (sum coreSeconds) {
-	var allowed unix.CPUSet
-	proc, err := procfs.NewDefaultFS()
-	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
-		return sum
-	}
-	stat, _ := proc.Stat() // It then lists no cores.
-	for core, spent := range stat.CPU {
-		if allowed.IsSet(int(core)) {
-			sum.idle += spent.Idle + spent.Iowait
-			sum.stolen += spent.Steal
-			sum.total += spent.Idle + spent.Iowait + spent.User + spent.Nice + spent.System + spent.IRQ + spent.SoftIRQ + spent.Steal
-		}
-	}
-	return sum
 }

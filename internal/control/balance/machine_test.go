@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/system/cpu"
+
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/balance/policy"
 	"shoal/internal/values/topology"
@@ -40,7 +42,7 @@ func TestStolenTimeIsAShareOfWhatTheMachineWanted(t *testing.T) {
 	} {
 		var m machineMeter
 		for second := 2.0; second < 200; second += 2 {
-			m.record(time.Duration(second)*time.Second, coreSeconds{idle: each.idle * second, stolen: each.stolen * second, total: second}, 0)
+			m.record(time.Duration(second)*time.Second, cpu.MachineTime{Idle: each.idle * second, Stolen: each.stolen * second, Total: second}, 0)
 		}
 		if math.Abs(m.stolen-each.want) > 0.01 {
 			t.Errorf("%s: got %.2f, want %.2f", name, m.stolen, each.want)
@@ -51,7 +53,7 @@ func TestStolenTimeIsAShareOfWhatTheMachineWanted(t *testing.T) {
 func TestASpellOfStolenTimeCountsSoonAndFadesSlowly(t *testing.T) {
 	var m machineMeter
 	for second := 2.0; second <= 600; second += 2 {
-		m.record(time.Duration(second)*time.Second, coreSeconds{stolen: 0.4 * min(second, 30), total: second}, 0)
+		m.record(time.Duration(second)*time.Second, cpu.MachineTime{Stolen: 0.4 * min(second, 30), Total: second}, 0)
 		if (second == 20 || second == 90) && m.stolen < 0.15 || second == 600 && m.stolen > 0.01 {
 			t.Errorf("after %v s, the share is %.2f", second, m.stolen)
 		}

@@ -14,6 +14,8 @@ const (
 	allowedRise = 1.02
 	// A statement also waits for the others of its batch, so its wait counts for a part in lineRatio.
 	lineRatio = 4
+	// While statements wait for longLine, background tasks stand still. They do so for up to mostStill, which takes stillRatio times as long to regain.
+	longLine, mostStill, stillRatio = 16 * time.Millisecond, 5 * time.Second, 2
 	// readsInterval is how often the rate of reads is measured.
 	readsInterval = 250 * time.Millisecond
 )
@@ -34,6 +36,9 @@ type Allowance struct {
 	liveLevel float64
 	// The work so far has used it up until spentUntil.
 	spentUntil time.Duration
+	// still says that background tasks stand still, and stood counts how much of mostStill they have used.
+	still bool
+	stood time.Duration
 }
 
 // Allowance returns the node's. Background tasks keep to it by themselves.
@@ -83,12 +88,23 @@ func (a *Allowance) Spend(work time.Duration) (rest time.Duration) {
 // allowedCredit is how much of an unused allowance is saved up, and longestDebt how long others' work makes anyone rest.
 const allowedCredit, longestDebt = 10 * time.Millisecond, time.Second
 
-// note takes a probe that was so late, and the longest that a statement has waited in line since the last.
-func (a *Allowance) note(late, inLine time.Duration) {
+// note takes a probe that was so late, and the longest that a statement has waited in line in the time since the last.
+func (a *Allowance) note(late, inLine, elapsed time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.still = inLine >= longLine && a.stood < mostStill; a.still {
+		a.stood += elapsed
+	} else {
+		a.stood = max(a.stood-elapsed/stillRatio, 0)
+	}
 	late = max(late, inLine/lineRatio)
 	a.level, a.liveLevel = adjusted(a.level, late, queued), adjusted(a.liveLevel, late, 2*queued)
+}
+
+func (a *Allowance) isStill() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.still
 }
 
 // adjusted returns a level after a probe, which cuts it if it was at least so late.

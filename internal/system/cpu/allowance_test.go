@@ -105,11 +105,36 @@ func TestTheAllowanceShrinksOnceStatementsWaitAndLiveWritesGiveWayLast(t *testin
 					a.NoteRead()
 				}
 				time.Sleep(probeInterval)
-				a.note(0, step.inLine)
+				a.note(0, step.inLine, probeInterval)
 			}
 			if a.Share() != step.share || a.LiveShare() != step.live {
 				t.Errorf("with waits of %v the shares are %v and %v", step.inLine, a.Share(), a.LiveShare())
 			}
+		}
+	})
+}
+
+func TestBackgroundWorkStandsStillOnlyForABurstOfStatements(t *testing.T) {
+	simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
+		s := New(1, newRuntime())
+		var total atomic.Int64
+		tasks.Go(func() { spin(s.Background(ctx), &total) })
+		shareOf := func(period time.Duration) float64 {
+			total.Store(0)
+			for range period / probeInterval {
+				for range 10 {
+					s.Allowance().NoteRead()
+				}
+				s.Allowance().note(0, lineRatio*jammed, probeInterval)
+				time.Sleep(probeInterval)
+			}
+			return float64(total.Load()) / float64(period)
+		}
+		if share := shareOf(mostStill); share > leastAllowed/8 {
+			t.Errorf("in a burst it got %.3f of the core", share)
+		}
+		if share := shareOf(mostStill); share < leastAllowed/2 {
+			t.Errorf("in a lasting overload it got %.3f of the core", share)
 		}
 	})
 }

@@ -44,13 +44,15 @@ func (t *Task) pay() time.Duration {
 // rest gives up a background task's core until the allowance has room for it.
 func (t *Task) rest() {
 	rest := min(t.pay(), mostRest*max(t.worked-t.restedAt, turnLength), maxHold)
-	if rest < leastRest || t.hurried {
+	if rest < leastRest && !t.scheduler.allowance.isStill() || t.hurried {
 		return
 	}
 	t.release()
 	if t.signal == nil {
 		t.signal = t.scheduler.runtime.NewSignal()
 	}
-	t.signal.Wait(t, rest)
+	for t.signal.Wait(t, rest); rest < maxHold && t.Err() == nil && t.scheduler.allowance.isStill(); rest += probeInterval {
+		t.signal.Wait(t, probeInterval)
+	}
 	t.since, t.restedAt = t.scheduler.now(), t.worked
 }

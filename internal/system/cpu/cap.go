@@ -2,8 +2,8 @@ package cpu
 
 import "time"
 
-// Turns keep costly queries behind cheap ones, but not the work that they cause outside any task, nor the threads
-// of other processes. So while a node answers cheap queries and its messages are read late, costly ones get fewer cores.
+// Turns keep costly queries behind cheap ones, but not behind the threads of other processes, such as other nodes. So while those fill the
+// machine, and a node that answers cheap queries reads its messages late, costly ones get fewer cores. No core is left idle for that.
 
 const (
 	// Until a CPU cap has been used for lastingCap, nothing is refused for it. Cold caches make any query costly for a moment.
@@ -13,6 +13,8 @@ const (
 	// Each probe that meets a queue, or a long one, cuts the CPU cap by these factors. Any other raises it.
 	// It thus settles where about one in twenty meets a queue.
 	queuedCut, jammedCut, capRise = 0.8, 0.6, 1.01
+	// While the cores are not contended, each probe raises it by freeRise.
+	freeRise = 1.05
 	// The CPU cap is at least half of the cores at halvingScans cheap scans a second, and at least leastShare at any rate.
 	halvingScans, leastShare = 100, 1.0 / 8
 	// capCredit is how much of an unused CPU cap is saved up, and longestRest bounds one wait for more.
@@ -36,7 +38,7 @@ type cpuCap struct {
 }
 
 // note takes a probe, made so long after the last, of a node that has so many cores.
-func (r *cpuCap) note(late, elapsed time.Duration, cores float64) {
+func (r *cpuCap) note(late, elapsed time.Duration, cores float64, contended bool) {
 	const recent = 4
 	r.used += (float64(r.worked)/float64(elapsed) - r.used) / recent
 	r.scanRate += (float64(r.scans)/elapsed.Seconds() - r.scanRate) / recentProbes
@@ -48,6 +50,8 @@ func (r *cpuCap) note(late, elapsed time.Duration, cores float64) {
 		current = min(current, r.cores)
 	}
 	switch {
+	case !contended:
+		r.cores *= freeRise
 	case late >= jammed && current >= least/2:
 		r.cores = max(current*jammedCut, least)
 	case late >= queued && current >= least/2:
@@ -88,13 +92,19 @@ func (s *Scheduler) restFor(t *Task, length time.Duration) {
 	s.runtime.Sleep(length)
 }
 
-// noteProbe adjusts the CPU cap and the allowance.
+// noteProbe adjusts the CPU cap and the allowance. One goroutine at a time may call it.
 func (s *Scheduler) noteProbe(late, elapsed time.Duration) {
-	s.allowance.note(late, s.line.takeSlowest())
+	s.allowance.note(late, s.line.takeSlowest(), elapsed)
+	s.mu.Lock()
+	flooded := s.cap.worked > 0 || s.cap.cores > 0
+	s.mu.Unlock()
+	contended := flooded && s.contention.holds(s.now())
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.cap.note(late, elapsed, float64(s.cores))
+	s.cap.note(late, elapsed, float64(s.cores), contended)
 }
+
+func (s *Scheduler) floodedLocked() bool { return s.waiting+len(s.running)-s.short >= leastFlood }
 
 // Short reports whether the node's messages have lately often waited for a core.
 func (s *Scheduler) Short() bool {
@@ -103,9 +113,10 @@ func (s *Scheduler) Short() bool {
 	return s.cap.lateShare > 2*mostQueued
 }
 
-// endCap comes before the first probe, and after the last.
+// endCap comes before the first probe, and after the last. Nothing stays held up that only a probe would let go.
 func (s *Scheduler) endCap() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.cap = cpuCap{}
+	s.allowance.note(0, 0, 0)
 }

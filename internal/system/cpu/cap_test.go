@@ -8,6 +8,14 @@ import (
 	"time"
 )
 
+// machineWith returns a machine of one core, of which some shares are idle and used by other processes.
+func machineWith(s *Scheduler, idle, foreign float64) func() (MachineTime, time.Duration) {
+	return func() (MachineTime, time.Duration) {
+		now := s.now()
+		return MachineTime{Idle: idle * now.Seconds(), Total: now.Seconds()}, time.Duration((1 - idle - foreign) * float64(now))
+	}
+}
+
 func TestCostlyQueriesTakeWhatKeepsCheapOnesQuick(t *testing.T) {
 	const cores = 5
 	for name, test := range map[string]struct {
@@ -17,16 +25,21 @@ func TestCostlyQueriesTakeWhatKeepsCheapOnesQuick(t *testing.T) {
 		queries      int
 		// least and most are the cores that they should get.
 		least, most float64
+		// idle and foreign are shares of the machine.
+		idle, foreign float64
 	}{
-		"an idle machine":      {cores, time.Millisecond, 20, 3.9, 4},
-		"a shared machine":     {2, time.Millisecond, 20, 1.4, 2},
-		"a machine with a hog": {0, time.Millisecond, 20, 0.6, 0.65},
-		"few costly queries":   {0, time.Millisecond, 4, 3.9, 4},
-		"few cheap scans":      {0, 50 * time.Millisecond, 20, 3.9, 4},
+		"an idle machine":      {cores, time.Millisecond, 20, 3.9, 4, 0, 0.5},
+		"a shared machine":     {2, time.Millisecond, 20, 1.4, 2, 0, 0.5},
+		"a machine with a hog": {0, time.Millisecond, 20, 0.6, 0.65, 0, 0.5},
+		"few costly queries":   {0, time.Millisecond, 4, 3.9, 4, 0, 0.5},
+		"idle cores":           {0, time.Millisecond, 20, 3.9, 4, 0.2, 0.5},
+		"a machine of its own": {0, time.Millisecond, 20, 3.9, 4, 0, 0.1},
+		"few cheap scans":      {0, 50 * time.Millisecond, 20, 3.9, 4, 0, 0.5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
 				s := New(cores, newRuntime())
+				s.contention.read = machineWith(s, test.idle, test.foreign)
 				var total, room atomic.Int64
 				room.Store(int64(test.room * float64(probeInterval)))
 				tasks.Go(func() {
@@ -57,7 +70,7 @@ func TestCostlyQueriesTakeWhatKeepsCheapOnesQuick(t *testing.T) {
 					time.Sleep(time.Second)
 					return time.Duration(total.Load() - before).Round(10 * time.Millisecond).Seconds()
 				}
-				if got := coresAfter(time.Second); got < test.least || got > test.most {
+				if got := coresAfter(2 * time.Second); got < test.least || got > test.most {
 					t.Errorf("they got %.2f cores", got)
 				}
 				if took := finish(scan(), CappedWork-step); took > CappedWork {
@@ -73,6 +86,7 @@ func TestCostlyQueriesTakeWhatKeepsCheapOnesQuick(t *testing.T) {
 
 func TestOnlyALastingCapShortensTheQueueThatIsAdmitted(t *testing.T) {
 	s := New(8, newRuntime())
+	s.contention.contended = true
 	coresAfter := func(period, late time.Duration) float64 {
 		for range period / probeInterval {
 			s.cap.worked, s.cap.scans = probeInterval, 30

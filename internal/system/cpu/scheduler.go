@@ -9,7 +9,7 @@
 //   - The tasks of one user and tier are a flow, and so are all background tasks. Flows that wait
 //     share the cores by their tiers' weights, so no flow starves, and a user gains nothing
 //     by running more tasks.
-//   - Costly and background tasks leave one core free, if there are several. Background ones also keep to the Allowance.
+//   - Costly and background tasks leave one core free, if there are several, but for a lone user's backlog. Background ones also keep to the Allowance.
 //   - The costliest tasks, and crowds of all but cheap ones, wait while the collector marks. It then ends
 //     several times sooner, and the longer it runs, the longer it holds all cores at a stretch.
 //   - No answer depends on the order of turns.
@@ -98,6 +98,8 @@ type Scheduler struct {
 	turnstile turnstile
 	line      Line
 	allowance Allowance
+	// contention belongs to the caller of noteProbe.
+	contention contention
 	// resting counts the moderate tasks, known to be costly, that have a turn but wait for their CPU cap.
 	resting atomic.Int32
 
@@ -128,10 +130,14 @@ type Scheduler struct {
 // New returns a Scheduler for that many cores.
 func New(cores int, runtime Runtime) *Scheduler {
 	gauge, _ := runtime.(gauge)
-	return &Scheduler{
+	s := &Scheduler{
 		cores: cores, gauge: gauge, longCores: max(cores-1, 1), runtime: runtime, line: Line{cores: cores, most: cores, runtime: runtime},
 		allowance: Allowance{cores: float64(cores), runtime: runtime, level: leastAllowed, liveLevel: mostAllowed, least: 1}, sharedAt: -activeFor,
 	}
+	if p, ok := runtime.(*process); ok {
+		s.contention.read = p.machineTime
+	}
+	return s
 }
 
 // Lend lets cheap statements that queue run on all the process's threads but one. It must be the first call.
@@ -170,7 +176,7 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	poll := s.unpolled >= time.Duration(s.cores)*pollInterval || inTheWay && s.unpolled >= turnLength/2
 	idle := poll && inTheWay && (next > cheap || s.waiting > 0) && s.cores > 1 && (s.runtime.Collecting() || s.now()-s.idledAt >= idleInterval)
 	var rest time.Duration
-	if t.capped() && s.waiting+len(s.running)-s.short >= leastFlood {
+	if t.capped() && s.floodedLocked() {
 		rest = s.cap.spend(s.now(), worked)
 	}
 	if poll {
@@ -270,7 +276,9 @@ func (s *Scheduler) hasRoomLocked(wanted flowID, waiting int) bool {
 		}
 		return taken < s.cores || taken-s.short < s.cores/3
 	}
-	return s.long < s.longCores && len(s.running) < s.cores
+	// A lone user's cheap queries wait for the connections of its costly ones, so an idle core would not help them.
+	backedUp := wanted.tier == costly && waiting >= leastFlood && s.now()-s.sharedAt >= activeFor
+	return (s.long < s.longCores || backedUp) && len(s.running) < s.cores
 }
 
 // markingLocked reports whether tasks should give way to the collector.

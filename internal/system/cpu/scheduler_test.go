@@ -93,7 +93,8 @@ func TestCheapWorkDoesNotWaitForCostly(t *testing.T) {
 			for range 20 {
 				tasks.Go(func() { spin(s.Start(ctx, "grafana"), &total) })
 			}
-			time.Sleep(time.Second)
+			// By then they are all costliest.
+			time.Sleep(6 * time.Second)
 			total.Store(0)
 			if took := finish(s.Start(ctx, "grafana"), time.Millisecond); took > time.Millisecond {
 				t.Errorf("on %d cores, a millisecond of work took %v", cores, took)
@@ -101,6 +102,34 @@ func TestCheapWorkDoesNotWaitForCostly(t *testing.T) {
 			time.Sleep(time.Second)
 			if used := time.Duration(total.Load()).Round(time.Second / 10); used != time.Duration(s.longCores)*time.Second {
 				t.Errorf("on %d cores, costly tasks worked for %v of a second", cores, used)
+			}
+		})
+	}
+}
+
+func TestOnlyALoneUsersBacklogOfCostlyQueriesTakesEveryCore(t *testing.T) {
+	const queries, work = 20, 100 * time.Millisecond
+	for _, test := range []struct {
+		users       []string
+		least, most time.Duration
+	}{{[]string{"a"}, time.Second, 1300 * time.Millisecond}, {[]string{"a", "b"}, 2 * time.Second, 2 * time.Second}} {
+		simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
+			s := New(2, newRuntime())
+			scan := func(user string, work time.Duration) {
+				task := s.Start(ctx, user)
+				task.Reads = true
+				task.Expect(work)
+				finish(task, work)
+			}
+			scan("a", step)
+			time.Sleep(activeFor)
+			began := time.Now()
+			for i := range queries {
+				tasks.Go(func() { scan(test.users[i%len(test.users)], work) })
+			}
+			tasks.Wait()
+			if took := time.Since(began).Round(work); took < test.least || took > test.most {
+				t.Errorf("those of %v took %v", test.users, took)
 			}
 		})
 	}
