@@ -1,0 +1,31 @@
+package bench
+
+import (
+	"testing"
+	"time"
+
+	"shoal/internal/tools/bench/fleet"
+	"shoal/internal/tools/bench/team"
+)
+
+func TestAPoolPingsANodeOnceForAQueryThatHangs(t *testing.T) {
+	r := &run{Config: Config{Settings: Settings{Timeout: time.Minute}}, clock: newClock()}
+	r.nodes = newNodes(r.clock, 1, team.Solo())
+	r.nodes.avoidFor = fleet.Length(untilItAnswers)
+	now := r.clock.now()
+	hanging := &query{due: now}
+	hanging.attempts.Store(maxAttempts)
+	d := &dashboards{run: r, pool: newPool(), queues: make([]nodeQueue, 1), unanswered: []attempt{{query: hanging, queued: now}}}
+
+	pings := 0
+	for range 20 {
+		now += longestResendAfter
+		if d.resendSilent(now); r.nodes.isAvoided(0) {
+			pings++
+			r.nodes.trust(0)
+		}
+	}
+	if pings != 1 {
+		t.Errorf("the node was pinged %d times", pings)
+	}
+}
