@@ -1,7 +1,97 @@
 # Where the time goes
 
+The main job is `veltra` with `--pool --faults` and a sudden jump every 15 s, with two minutes preloaded. Times are in ms unless marked.
+**No more than 500 machines could be had:** 492 with one core and four nodes each, in three zones, and eight generators.
+
 ## The questions
 
-1. Do the recorder and the scripts work from end to end, and what does a calm query wait for? 30 one-core machines can tell.
-2. On the most one-core machines that can be had, where does `veltra`'s time go, calm and through each fault? Do servers beat hubs there? Cold links, thousands of members and hundreds of servers exist only at that size.
+1. Do the recorder and the scripts work from end to end? 30 one-core machines can tell.
+2. On the most one-core machines that can be had, where does the time go, calm and through each fault? Do servers beat hubs there? Cold links, thousands of members and hundreds of servers exist only at that size.
 3. What do statements wait for at five times the load, on 36 four-core machines?
+
+## How it was measured
+
+A patch wrote a weighted sample of all statements with their waits, since `shoal.slow_statements` keeps only 30 of each node at this size. A recorder on each machine read `/proc` every second, each node's metrics every ten, and how late a real-time thread woke.
+
+Packets pass through a tunnel that uses the machine's own core. **A machine is full at about 70%:** beyond that its host holds it for 25 ms at a time, which shows as 30% stolen.
+
+## The first table
+
+Both builds ran on the same machines, with the same generator. Stolen time is for the median machine, the 80th percentile and the worst.
+
+| | Servers, `e40e609f` | Hubs, `e70df940` | The limit |
+| --- | --- | --- | --- |
+| Stolen, % | 4, 9, 56 | 1, 3, 54 | |
+| p50; p99 in a calm second | 34; **queries failed in most seconds, before any fault** | 24; 67 | 10; about 25 |
+| A post: p50; p99 | 122; 1,630 | 48; 132 | 20 |
+| The nodes' cores | 95 | 59 | 16, and 6 for their own side of clients' packets |
+
+The limit counts 1.2 ms for each of a query's eight hops and a post's sixteen, and 0.5 for the work. The cores are those of six nodes on one machine.
+
+### One request
+
+These are means in a band of percentiles, as the node that took the request saw it. The generator added 0.3 to the typical one.
+
+| Build | Request | In all | Socket and queue | Clock | Network | Closing | Commit | Execution |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Servers | Typical query | 26 | 0.2 | **24.4** | 1.4 | 0.1 | | 0.4 |
+| | Slowest 1% | 1,783 | 84 | 30 | **1,232** | 430 | | 7 |
+| | Typical post | 122 | 0 | 35 | | 0 | **86** | 1.2 |
+| | Slowest 1% | 1,682 | 8 | 59 | 2 | 6 | **1,548** | 59 |
+| Hubs | Typical query | 20.5 | 0.2 | **About 17** | About 2.5 | 0.1 | | 0.5 |
+| | Slowest 1% | 87 | 12 | 70, with the network | | 3 | | 3 |
+| | Typical post | 48 | 0 | 20 | | 0 | **28** | 0.7 |
+| | Slowest 1% | 184 | 0.3 | 40 | 0.6 | 0.1 | **142** | 1.2 |
+
+Hubs report their read of the clock as network, so its share there comes from their counters. The servers' typical query includes the pings described below.
+
+### The machines
+
+In percent of each machine's time, before any fault. Sending is the nodes' system time, the tunnel, and the rest of the kernel.
+
+| Build | Role | Machines | Computing | Sending | On disk | Stolen | Idle | Messages a second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Servers | Voters | 117 | 13 | 45 | 0.7 | 9 | 32, and **none on about 20** | 1,340 |
+| | Servers | 249 | 19 | 43 | 0 | 6 | 33 | 570 |
+| | Relays | 29 | 9 | 39 | 0 | 4 | 49 | 1,040 |
+| | Keepers | 4 | 9 | 46 | 0.2 | 1 | 44 | 1,120 |
+| | No role | 85 | 6 | 17 | 0 | 8 | 69 | 170 |
+| Hubs | Voters | 111 | 11 | 27 | 1.2 | 4 | 57 | 440 |
+| | Hubs and copies | 130 | 15 | 29 | 0 | 3 | 53 | 600 |
+| | Relays | 12 | 7 | 35 | 0 | 2 | 55 | 1,260 |
+| | Keepers | 4 | 7 | 40 | 0.1 | 2 | 51 | 1,160 |
+| | No role | 234 | 4 | 9 | 0 | 2 | 85 | 100 |
+
+### The phases
+
+In seconds. Only hubs lived to see the faults.
+
+| Phase | Done means | Half; 90%; the last | The worst p99, ms | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Joining | A machine's nodes have started, from the founding | 12.8; 13.8; 14.7 | | All wait for the founder, which has no idle time. Two thirds of its work is packets |
+| Tables, and the preload | A generator has sent its part | 38; then 22, 24, 24. Servers: 41; then 45, 48, 48 | | The data starts on three machines. Over 330 had no role |
+| A jump | The p99 is under 100 again | 2 to 3 | 446 to 782 | 9 to 19 machines with the hot share were full |
+| A machine's loss | A range has three voters | 25.9; 26.2; 26.3 | 190 | `--dead-after` is 20 of it |
+| A zone's loss | The same | 28; 33; 40 | 245 at the cut, 1,004 at a jump, and 823 in repair | Three or four full voters could not close stamps. Posts that had gone to the lost zone took up to 22 s |
+| Its return | A machine answers a query | 0.9; 1.3; 2.1 | 2,048, and slow for 10 s | Nine voters and then 27 hubs were full. Moves went on for over 28 s |
+| A power cut of all | A machine acknowledges a post, from its restart | 7; 10.5; 18 | | Not traced. The audit found all 209 million readings |
+
+### Why servers collapsed
+
+A voter feeds each of 17 to 24 servers itself. The load begins with 17 s of gateways' backlog, which filled 99 of 114 voters. Their copies fell behind and were dropped: 11,472 drops and 14,390 loads in 125 s.
+The servers then read the voters, and copied from them again, which kept them full. Hubs met a like backlog, and were calm 6 s later.
+
+The meta range's voters had 3,700 connections each, and also held a cell of 30 ranges. That cell had no majority for minutes, and the balancer split its ranges further.
+
+The generator made it worse. A pool pinged a node anew every 50 ms for each query that hung: 27,700 pings a second, each a read of the clock. It now does so once.
+
+## Every run
+
+| Machines | Build | What happened |
+| --- | --- | --- |
+| 30 | `e40e609f` | A rehearsal at a tenth of the fleet and 3,000 queries a second, through all faults. The audit was clean |
+| 30, then 18 | `e70df940` | Twice never began: its nodes met the last run's, which had other keys. A third began |
+| 492 | `e40e609f` | The tables did not load in 90 s. The founder was seed, keeper, and a voter of the meta range and of the only range of data |
+| 492 | The same cluster | The preload, of 1,024 posts at once, stood still for 80 s and was ended. Three voters without a leader got 46,000 TCP segments a second |
+| 492 | `e40e609f` | The table's. It loaded with 48 posts at once. The generator gave up at second 128, so there was no audit |
+| 492 | `e70df940` | The table's, loaded in the same way |
