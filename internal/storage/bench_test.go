@@ -79,7 +79,7 @@ func (p *plant) run(while, step time.Duration) {
 			for device := first; device < min(first+gatewayDevices, len(p.devices)); device++ {
 				readings = p.appendDue(readings, device, p.now+step.Microseconds())
 			}
-			encoded = command.EncodeWrite(encoded[:0], command.Terms{}, readings)
+			encoded = command.EncodeWrite(encoded[:0], command.Terms{Fixed: true}, readings)
 			start := time.Now()
 			p.Apply(p.stamp, encoded)
 			p.applying, p.readings = p.applying+time.Since(start), p.readings+len(readings)

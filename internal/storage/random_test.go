@@ -310,7 +310,11 @@ func (w *world) append(span keys.Span, readings []backend.Reading) {
 		return
 	}
 	w.stamp += topology.Stamp(w.random.IntN(2))
-	got := w.propose(entry{stamp: w.stamp + 1, key: span.Start, command: command.EncodeReadings(nil, readings)})
+	encoded := command.EncodeReadings(nil, readings)
+	if len(w.log)%4 != 0 {
+		encoded = command.EncodeWrite(nil, command.Terms{Fixed: true}, readings)
+	}
+	got := w.propose(entry{stamp: w.stamp + 1, key: span.Start, command: encoded})
 	if want := w.model.append(w.stamp+1, readings); got.Status != command.Done || !slices.Equal(got.Skipped, want) {
 		w.t.Fatalf("append answered %+v, want skipped %v", got, want)
 	}

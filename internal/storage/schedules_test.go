@@ -133,7 +133,7 @@ func (w *scheduledWorld) someWrite(r *Range, id sensorID, at int64) []byte {
 			readings[i].Detail = &backend.Detail{Text: textAt(readings[i].Time), IsText: true}
 		}
 	}
-	terms := command.Terms{Since: w.stamp - min(w.stamp, topology.Stamp(w.random.IntN(2)*w.random.IntN(20))), Whole: true, Notes: w.random.IntN(2) == 0}
+	terms := command.Terms{Since: w.stamp - min(w.stamp, topology.Stamp(w.random.IntN(2)*w.random.IntN(20))), Whole: true, Notes: w.random.IntN(2) == 0, Fixed: len(w.log)%4 != 0}
 	if w.random.IntN(2) == 0 {
 		return command.EncodeForStoring(nil, terms, readings)
 	}

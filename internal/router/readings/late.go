@@ -9,6 +9,7 @@ import (
 	"shoal/internal/router/admission"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/version"
 )
 
 // A write to a table that stores late readings first goes as any other does, except that a device with a late
@@ -16,7 +17,7 @@ import (
 
 // appendTerms returns the terms of readings that are sent with no check.
 func (s *readingStream) appendTerms(tables *catalog.Catalog) command.Terms {
-	terms := command.Terms{Since: s.since, Whole: true, Notes: true}
+	terms := command.Terms{Since: s.since, Whole: true, Notes: true, Fixed: tables.ClusterVersion >= version.V7}
 	if slices.ContainsFunc(s.tables, func(id catalog.TableID) bool { return storesLate(tables, id) }) {
 		terms.Checked = command.Unchecked
 	}

@@ -29,14 +29,23 @@ func Scale(value float64, decimals uint8) (int64, Scaling) {
 	if !(scaled < maxScaled && scaled > -maxScaled) {
 		return 0, TooLarge
 	}
-	// Adding this much leaves no bits for a fraction, and so rounds.
-	const rounder = 3 << 51
 	scaled = scaled + rounder - rounder
 	if math.Float64bits(scaled/power) != math.Float64bits(value) {
 		return 0, Inexact
 	}
 	return int64(scaled), Exact
 }
+
+// Adding rounder leaves no bits for a fraction, and so rounds.
+const rounder = 3 << 51
+
+// Round returns the integer nearest to a number within 2^51 of zero. For any other number, the result is not within that either.
+func Round(number float64) int64 {
+	return int64(math.Float64bits(number+rounder) - math.Float64bits(rounder))
+}
+
+// PowerOfTen returns what Scale multiplies by.
+func PowerOfTen(decimals uint8) float64 { return powersOfTen[decimals&MaxDecimals] }
 
 // Unscale undoes Scale.
 func Unscale(integer int64, decimals uint8) float64 {

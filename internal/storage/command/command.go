@@ -74,6 +74,9 @@ const wholeWrite = 0x80 | byte(Write)
 // shortAppend is the kind byte of an Append whose runs say only what is new. Releases up to 0.3.0 wrote none.
 const shortAppend = 0x80 | byte(Append)
 
+// fixedAppend is that of an Append whose readings all take the same room. It needs version.V7.
+const fixedAppend = 70
+
 // overwrite is that of a whole Write that has Replaced for one table, and correction that of one whose Terms say any more.
 // checkedDelete is that of a Delete with a Checked, and notingWrite that of a whole Write with Notes. The last three need version.V6.
 const overwrite, correction, checkedDelete, notingWrite = 29, 60, 61, 62
@@ -92,6 +95,8 @@ func KindOf(command []byte) (Kind, error) {
 	switch command[1] {
 	case wholeWrite, shortAppend:
 		return Kind(command[1] &^ 0x80), nil
+	case fixedAppend:
+		return Append, nil
 	case overwrite, correction, notingWrite:
 		return Write, nil
 	case checkedDelete:

@@ -54,8 +54,8 @@ func Filter(command []byte, keep SensorTest) (left []byte, removed []int, err er
 	runs.Reset(envelope.Append)
 	for runs.Next() {
 		table := runs.Sensors[runs.Sensor].Table
-		if runs.Sensor == len(names) {
-			names = append(names, string(runs.Sensors[runs.Sensor].Name))
+		for _, named := range runs.Sensors[len(names):] {
+			names = append(names, string(named.Name))
 		}
 		if string(device) != string(runs.Device) {
 			device = keys.Key(runs.Device)
@@ -75,7 +75,7 @@ func Filter(command []byte, keep SensorTest) (left []byte, removed []int, err er
 	case envelope.Checked > Unchecked:
 		return nil, nil, ErrIndivisible
 	case len(kept) > 0:
-		left = EncodeReadings(slices.Clone(command[:len(command)-len(envelope.Append)]), kept)
+		left = envelope.encodeReadings(slices.Clone(command[:len(command)-len(envelope.Append)]), kept)
 	}
 	return left, removed, runs.Err()
 }

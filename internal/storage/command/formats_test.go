@@ -1,14 +1,22 @@
 package command
 
 import (
+	"math"
 	"testing"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/wire/wiretest"
 )
 
 func TestFormatsAreAsPinned(t *testing.T) {
 	terms, readings := *wiretest.Sample[Terms](), *wiretest.Sample[[]backend.Reading]()
+	terms.Fixed = false
+	var mixed []backend.Reading
+	for i, value := range []float64{1.5, float64(float32(0.1)), math.Pi, -2.25, 3, 4} {
+		device := keys.Device("plant", "line", []string{"d07", "d07", "d08", "d19", "d19", "e"}[i])
+		mixed = append(mixed, backend.Reading{Device: device, Table: 7, Sensor: "abcaaa"[i : i+1], Time: int64(i) * 1e6, Value: value})
+	}
 	overwrite := Terms{Since: terms.Since, Checked: terms.Checked, Whole: true, Replaced: [][]byte{{0x26}}}
 	deletion := *wiretest.Sample[Deletion]()
 	redaction := wiretest.Sample[Redaction]()
@@ -30,6 +38,7 @@ func TestFormatsAreAsPinned(t *testing.T) {
 		wiretest.Bytes("backfill", EncodeBackfill(nil, overwrite, readings, readings)),
 		wiretest.Bytes("correction", EncodeBackfill(nil, terms, readings, readings)),
 		wiretest.Bytes("noting write", EncodeWrite(nil, Terms{Since: terms.Since, Whole: true, Notes: true}, readings)),
+		wiretest.Bytes("fixed append", encodeFixed(nil, mixed)),
 		wiretest.Bytes("reject", wiretest.Sample[Rejection]().Encode(nil, readings)),
 		wiretest.Bytes("unreject", EncodeUnreject(nil, 1, readings)),
 		wiretest.Bytes("results", results),

@@ -65,11 +65,8 @@ func hintOf(name string) uint {
 // cost least when they are side by side.
 func EncodeReadings(dst []byte, readings []backend.Reading) []byte {
 	const usualBytes = 12
-	dst = append(slices.Grow(dst, usualBytes*len(readings)), formatVersion, shortAppend)
-	dst = wire.AppendBytes(dst, readings[0].Device)
-	dst = wire.AppendBytes(dst, readings[len(readings)-1].Device)
 	unit := timeUnit(readings)
-	dst = wire.AppendUint(dst, uint64(unit))
+	dst = appendHeader(slices.Grow(dst, usualBytes*len(readings)), shortAppend, readings, unit)
 	var sensors sensorNumbers
 	var decimals uint8
 	device, time, newDevice := readings[0].Device, int64(0), false
@@ -114,6 +111,12 @@ func EncodeReadings(dst []byte, readings []backend.Reading) []byte {
 		readings = readings[count:]
 	}
 	return dst
+}
+
+// appendHeader appends what every form of Append starts with.
+func appendHeader(dst []byte, kind byte, readings []backend.Reading, unit int64) []byte {
+	dst = wire.AppendBytes(append(dst, formatVersion, kind), readings[0].Device)
+	return wire.AppendUint(wire.AppendBytes(dst, readings[len(readings)-1].Device), uint64(unit))
 }
 
 // A run starts with its sensor's number, above these flags.

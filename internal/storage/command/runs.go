@@ -3,7 +3,6 @@ package command
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"shoal/internal/storage/block"
 	"shoal/internal/values/catalog"
@@ -37,7 +36,7 @@ type deviceKey struct{ from, to, shared int32 }
 type Runs struct {
 	// FirstDevice and LastDevice bound the command's devices.
 	FirstDevice, LastDevice []byte
-	// Sensors lists the sensors that the batches so far have named.
+	// Sensors lists at least the sensors that the batches so far have named.
 	Sensors []Sensor
 	// Batch[Current] is the current run.
 	Batch   []Run
@@ -59,16 +58,22 @@ type Runs struct {
 	// encoded[next:] is what remains. next is past the end once it is found malformed.
 	encoded []byte
 	next    int
-	short   bool
+	kind    byte
 	// ticks is the last time, in units.
 	ticks, unit int64
+	fixed       fixedRuns
 }
 
 // Reset starts on a command whose kind is Append.
 func (r *Runs) Reset(command []byte) {
 	r.encoded, r.next, r.ticks, r.Sensors, r.Batch = command, 2, 0, r.Sensors[:0], r.Batch[:0]
 	r.FirstDevice, r.LastDevice, r.unit = r.bytes(), r.bytes(), int64(r.uint())
-	r.lastKey, r.short = append(r.lastKey[:0], r.FirstDevice...), len(command) > 1 && command[1] == shortAppend
+	if r.lastKey, r.kind = append(r.lastKey[:0], r.FirstDevice...), 0; len(command) > 1 {
+		r.kind = command[1]
+	}
+	if r.kind == fixedAppend {
+		r.startFixed()
+	}
 }
 
 // Next moves to the next run, and reports whether there is one.
@@ -88,6 +93,11 @@ func (r *Runs) Readings(run Run) (times []int64, values []float64) {
 	return r.times[run.from:run.to], r.values[run.from:run.to]
 }
 
+// First returns the first reading of one of the batch's runs.
+func (r *Runs) First(run *Run) (time int64, value float64) {
+	return r.times[run.from], r.values[run.from]
+}
+
 // Devices returns how many devices the batch has.
 func (r *Runs) Devices() int { return len(r.devices) }
 
@@ -103,76 +113,31 @@ func (r *Runs) SharedAt(i int) int { return int(r.devices[i].shared) }
 func (r *Runs) decodeBatch() bool {
 	r.Batch, r.Current, r.keys, r.devices = r.Batch[:0], 0, r.keys[:0], r.devices[:0]
 	r.times, r.values = r.times[:0], r.values[:0]
-	for r.next < len(r.encoded) && len(r.Batch) < batchRuns && len(r.times) < batchReadings {
-		head, count := r.decodeHead()
-		from := len(r.times)
-		r.decodeReadings(count, head&sameTime == 0)
-		r.Batch = append(r.Batch, Run{int32(len(r.devices) - 1), int32(head >> flagBits), int32(from), int32(len(r.times))})
-		if r.short && r.next < len(r.encoded) && r.encoded[r.next]&hasCount == 0 {
-			r.decodeUsualRuns()
-		}
+	if r.kind == fixedAppend {
+		r.decodeEntries()
+	} else {
+		r.decodeRuns()
 	}
 	if r.Err() != nil {
 		r.Batch = r.Batch[:0]
-	} else if r.next < len(r.encoded) {
+	} else if len(r.devices) > 0 {
 		r.lastKey = append(r.lastKey[:0], r.DeviceAt(len(r.devices)-1)...)
 	}
 	return len(r.Batch) > 0
 }
 
-// Keys are copied in steps of keyStep bytes. A usual run ends well within runRoom.
-const keyStep, runRoom = 16, 64
-
-// decodeUsualRuns adds runs for as long as each is one short reading of a sensor that has been named, on a device that differs
-// from the last in its end. It calls nothing, and no branch depends on the numbers' lengths, which a processor cannot guess.
-func (r *Runs) decodeUsualRuns() {
-	most, last := batchRuns-len(r.Batch), r.devices[len(r.devices)-1]
-	r.Batch, r.devices, r.keys = slices.Grow(r.Batch, most), slices.Grow(r.devices, most), slices.Grow(r.keys, most*keyStep)
-	r.times, r.values = slices.Grow(r.times, most), slices.Grow(r.values, most)
-	first, next, count := len(r.times), r.next, 0
-	runs, times, values := r.Batch[len(r.Batch):][:most], r.times[first:][:most], r.values[first:][:most]
-	for ; count < most && next+runRoom <= len(r.encoded); count++ {
-		room := (*[runRoom]byte)(r.encoded[next:])
-		head, at := room[0], uint(1)
-		if head&hasDevice != 0 {
-			at = 3 + uint(room[2])
-		}
-		elapsed, timeBytes := wire.ShortUint(binary.LittleEndian.Uint32(room[at&31:]))
-		if head&sameTime != 0 {
-			elapsed, timeBytes = 0, 0
-		}
-		number, valueBytes := wire.ShortUint(binary.LittleEndian.Uint32(room[(at+timeBytes)&31:]))
-		value := signed(uint64(number))
-		if head&(0x80|hasCount) != 0 || int(head>>flagBits) >= len(r.Sensors) || max(timeBytes, valueBytes) == wire.NotShort || value == rawValue {
-			break
-		}
-		if head&hasDevice != 0 {
-			shared, length, keys := int32(room[1]), int32(room[2]), r.keys[:cap(r.keys)]
-			if shared > min(0x7f, last.to-last.from) || uint32(length-1) >= keyStep || int(last.to+shared+keyStep) > len(keys) {
-				break
-			}
-			for i := int32(0); i < shared; i += keyStep {
-				step := [keyStep]byte(keys[last.from+i:])
-				*(*[keyStep]byte)(keys[last.to+i:]) = step
-			}
-			step := [keyStep]byte(room[3:])
-			*(*[keyStep]byte)(keys[last.to+shared:]) = step
-			last = deviceKey{last.to, last.to + shared + length, shared}
-			r.devices = r.devices[:len(r.devices)+1]
-			r.devices[len(r.devices)-1] = last
-		}
-		next += int(at + timeBytes + valueBytes)
-		r.ticks += signed(uint64(elapsed))
-		times[count], values[count] = r.ticks*r.unit, block.Unscale(value>>decimalsBits, uint8(value&rawValue))
-		runs[count] = Run{int32(len(r.devices) - 1), int32(head >> flagBits), int32(first + count), int32(first + count + 1)}
+func (r *Runs) decodeRuns() {
+	for r.next < len(r.encoded) && len(r.Batch) < batchRuns && len(r.times) < batchReadings {
+		head, count := r.decodeHead()
+		from := len(r.times)
+		r.decodeReadings(count, head&sameTime == 0)
+		r.Batch = append(r.Batch, Run{int32(len(r.devices) - 1), int32(head >> flagBits), int32(from), int32(len(r.times))})
 	}
-	r.next, r.keys, r.Batch = next, r.keys[:last.to], r.Batch[:len(r.Batch)+count]
-	r.times, r.values = r.times[:first+count], r.values[:first+count]
 }
 
 // decodeHead reads all that any run has before its readings.
 func (r *Runs) decodeHead() (head, count uint64) {
-	if !r.short {
+	if r.kind != shortAppend {
 		r.next = r.decodeDevice(r.next)
 		head = r.uint()
 		head = head>>1<<flagBits | head&hasCount
@@ -180,7 +145,7 @@ func (r *Runs) decodeHead() (head, count uint64) {
 		r.next = r.decodeDevice(r.next)
 	}
 	if len(r.devices) == 0 {
-		r.keys, r.devices = append(r.keys, r.lastKey...), append(r.devices, deviceKey{to: int32(len(r.lastKey))})
+		r.repeatLastDevice()
 	}
 	if count = 1; head&hasCount != 0 {
 		count = r.uint()
@@ -193,12 +158,22 @@ func (r *Runs) decodeHead() (head, count uint64) {
 	return head, count
 }
 
+// repeatLastDevice starts a batch's devices with the one before it.
+func (r *Runs) repeatLastDevice() {
+	r.keys, r.devices = append(r.keys, r.lastKey...), append(r.devices, deviceKey{to: int32(len(r.lastKey))})
+}
+
+// latestKey returns that of the last device that was decoded.
+func (r *Runs) latestKey() []byte {
+	if n := len(r.devices); n > 0 {
+		return r.DeviceAt(n - 1)
+	}
+	return r.lastKey
+}
+
 // decodeDevice adds a device to the batch, unless it is the last one again. It returns the position after it.
 func (r *Runs) decodeDevice(next int) int {
-	key := r.lastKey
-	if n := len(r.devices); n > 0 {
-		key = r.DeviceAt(n - 1)
-	}
+	key := r.latestKey()
 	shared, next := uintAt(r.encoded, next)
 	length, next := uintAt(r.encoded, next)
 	if next > len(r.encoded) || length > uint64(len(r.encoded)-next) || shared > uint64(len(key)) {

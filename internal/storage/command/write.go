@@ -39,6 +39,8 @@ type Terms struct {
 	PassesLate bool
 	// Notes has a whole Write tell later Checked Deletes of the stored readings that it skips or keeps, and wait for their turns. Kept implies it.
 	Notes bool
+	// Fixed lets the readings take the form that is quickest to apply, which needs version.V7.
+	Fixed bool
 }
 
 // kind returns the earliest kind byte that can say all the terms.
@@ -112,13 +114,20 @@ func encodeWrite(dst []byte, terms Terms, late, ahead []backend.Reading, texts t
 	dst = append(wire.AppendUint(dst, len(texts.positions)), texts.encoded...)
 	start := len(dst)
 	if len(late) > 0 {
-		dst = EncodeReadings(dst, late)
+		dst = terms.encodeReadings(dst, late)
 	}
 	dst = slices.Insert(dst, start, wire.AppendUint(make([]byte, 0, binary.MaxVarintLen64), len(dst)-start)...)
 	if len(ahead) == 0 {
 		return dst
 	}
-	return EncodeReadings(dst, ahead)
+	return terms.encodeReadings(dst, ahead)
+}
+
+func (t *Terms) encodeReadings(dst []byte, readings []backend.Reading) []byte {
+	if t.Fixed {
+		return encodeFixed(dst, readings)
+	}
+	return EncodeReadings(dst, readings)
 }
 
 // textList holds each of a command's texts once.
@@ -195,6 +204,7 @@ func (e *Envelope) Reset(command []byte) error {
 	}
 	e.Late = in.Bytes()
 	e.Append = in.Take(in.Len())
+	e.Fixed = len(e.Append) > 1 && e.Append[1] == fixedAppend
 	return in.Err()
 }
 

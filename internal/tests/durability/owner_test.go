@@ -206,6 +206,7 @@ func (o *owner) appendAll() {
 	if len(all) == 0 {
 		return
 	}
+	terms.Fixed = len(all)%4 != 0
 	// One command will do if the devices share a range.
 	if stamp, _, ok := o.w.try(all[0].Device, o.now.stamp, command.EncodeWrite(nil, terms, all)); ok {
 		o.now.stamp = stamp
