@@ -158,23 +158,32 @@ func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int
 // appendPlain adds the batch's runs after the current one for as long as they are only newer numbers or known texts for open columns,
 // as nearly all are. It moves the batch past them, and returns how many readings they had.
 func (a *appender) appendPlain(stamp topology.Stamp) (count int) {
-	runs, found := &a.runs, a.finder.Runs
-	for i := runs.Current + 1; i < len(found) && len(a.held) == 0; i++ {
-		run := runs.Batch[i]
-		if found[i].Column == group.NotFound || int(run.Sensor) >= len(a.open) {
-			break
-		}
-		// A column belongs to one group, in which a device keeps its slot.
-		open := &a.open[run.Sensor]
-		times, values := runs.Readings(run)
-		if open.Column != a.finder.Columns[found[i].Column].Column {
-			break
-		}
-		if slot := found[i].Slot; open.Texts == nil && !open.TryAppend(slot, times, values, stamp) || open.Texts != nil && !a.appendKnownText(open, slot, times, values, stamp) {
-			break
-		}
-		runs.Current, count = i, count+len(times)
+	if len(a.held) > 0 {
+		return 0
 	}
+	runs, columns, i := &a.runs, a.finder.Columns, a.runs.Current+1
+	found := a.finder.Runs[:len(runs.Batch)]
+	for ; i < len(found) && found[i].Column != group.NotFound; i++ {
+		// A column belongs to one group, in which a device keeps its slot.
+		run, column, slot := &runs.Batch[i], columns[found[i].Column].Column, found[i].Slot
+		if int(run.Sensor) >= len(a.open) || a.open[run.Sensor].Column != column {
+			break
+		}
+		var added bool
+		if open := &a.open[run.Sensor]; run.Len() > 1 {
+			times, values := runs.Readings(*run)
+			added = open.Texts == nil && column.TryAppend(slot, times, values, stamp)
+		} else if time, value := runs.First(run); open.Texts == nil {
+			added = column.TryAppendOne(slot, time, value, stamp)
+		} else {
+			added = a.appendKnownText(open, slot, time, value, stamp)
+		}
+		if !added {
+			break
+		}
+		count += run.Len()
+	}
+	runs.Current = i - 1
 	return count
 }
 

@@ -74,13 +74,10 @@ func (a *appender) saveDictionary(d *group.Dictionary) {
 }
 
 // appendKnownText is series.Column.TryAppend for a single text that the sensor's dictionary at hand already has.
-func (a *appender) appendKnownText(open *group.OpenColumn, slot series.Slot, times []int64, values []float64, stamp topology.Stamp) bool {
-	if len(values) != 1 {
-		return false
-	}
-	text, valid := a.envelope.Text(values[0])
+func (a *appender) appendKnownText(open *group.OpenColumn, slot series.Slot, time int64, value float64, stamp topology.Stamp) bool {
+	text, valid := a.envelope.Text(value)
 	code, known := open.Texts.At(slot).Code(text)
-	return valid && known && open.TryAppend(slot, times, []float64{code}, stamp)
+	return valid && known && open.TryAppendOne(slot, time, code, stamp)
 }
 
 // loadDictionary returns the newest of the current run's sensor.

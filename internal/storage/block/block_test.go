@@ -172,13 +172,17 @@ func TestSteadyDecimalsTakeUnderThreeBytes(t *testing.T) {
 	for i := range times {
 		times[i], values[i] = 1767607200e6+int64(i)*4800e3+random.Int64N(41)*1e3, float64(60000+20*i+random.IntN(1000))/1000
 	}
-	if _, bytes := stored(t, times, values); bytes > 128*5/2 {
+	h, payload := new(Encoder).Encode(nil, times, values)
+	if bytes := len(Block{&h, payload}.Append(nil)); bytes > 128*5/2 {
 		t.Fatalf("128 readings take %d bytes", bytes)
+	}
+	if _, bytes := stored(t, times, values); bytes > 128*11/4 {
+		t.Fatalf("128 readings take %d bytes while their block is open", bytes)
 	}
 	for i := range values {
 		values[i] = math.Round(values[i]*1000) * 0.001
 	}
-	if b, bytes := stored(t, times, values); b.scaled() || bytes > 128*3 {
+	if b, bytes := stored(t, times, values); b.scaled() || bytes > 128*25/8 {
 		t.Fatalf("128 readings with rounding tails take %d bytes", bytes)
 	}
 }

@@ -33,7 +33,7 @@ func (e *Encoder) Encode(dst []byte, times []int64, values []float64) (Header, [
 	return h, dst
 }
 
-// EncodeOpen is Encode for a block that Extend may add to. It leaves room below the values as well as above.
+// EncodeOpen is Encode for a block that Extend may add to. It leaves room below the numbers as well as above.
 func (e *Encoder) EncodeOpen(dst []byte, times []int64, values []float64) (Header, []byte) {
 	e.open = true
 	h, dst := e.Encode(dst, times, values)
@@ -59,8 +59,16 @@ func (e *Encoder) encodeTimes(dst []byte, h *Header, times []int64) []byte {
 		}
 	}
 	var base int64
-	base, h.timeWidth = frame(simd.Bounds(ticks, int64(h.period)))
+	base, h.timeWidth = e.widen(frame(simd.Bounds(ticks, int64(h.period))))
 	return pack(dst, ticks, base, int64(h.period), h.timeWidth)
+}
+
+// widen gives an open block's numbers a spare bit, unless they lie on their line. It is then encoded again half as often.
+func (e *Encoder) widen(base int64, width uint8) (int64, uint8) {
+	if !e.open || width == 0 || width >= loadBits {
+		return base, width
+	}
+	return base - 1<<(width-1), width + 1
 }
 
 // toTicks counts units from the first time, and reports whether all counts are whole.
@@ -114,6 +122,7 @@ func (e *Encoder) encodeScaled(dst []byte, h *Header) []byte {
 			}
 		}
 	}
+	h.base, h.valueWidth = e.widen(h.base, h.valueWidth)
 	sum, squares := distances(integers)
 	h.total = sum + integers[0]*int64(len(integers))
 	dst = pack(dst, integers, h.base, int64(h.step), h.valueWidth)

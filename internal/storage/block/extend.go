@@ -18,9 +18,7 @@ func (e *Encoder) Extend(dst []byte, b Block, times []int64, values []float64) (
 	ticks, integers := e.integers[:added], e.integers[added:]
 	timeLine := int64(held)*int64(b.period) - int64(unpack(b.Payload, b.timeWidth, 0))
 	valueLine := b.base + int64(held)*int64(b.step)
-	fits := toTicks(ticks, times, b.First, timeUnits[b.unit]) && b.integers(integers, values) &&
-		within(ticks, timeLine, int64(b.period), b.timeWidth) && within(integers, valueLine, int64(b.step), b.valueWidth)
-	if !fits {
+	if !b.ticksWithin(ticks, times, timeLine) || !b.integersWithin(integers, values, valueLine) {
 		return Header{}, dst, false
 	}
 	h, start := *b.Header, len(dst)
@@ -36,11 +34,50 @@ func (e *Encoder) Extend(dst []byte, b Block, times []int64, values []float64) (
 	return h, dst, true
 }
 
-// integers converts more values as the block's own were. It reports false if that would change one, or if the summary would lose digits.
-func (b Block) integers(integers []int64, values []float64) bool {
-	if b.scaled() {
-		return toIntegers(integers, values, b.scale) == Exact
+// ticksWithin converts more times as the block's own were. It reports whether all are whole, and fit its width on a line from some start.
+func (h *Header) ticksWithin(ticks, times []int64, line int64) bool {
+	var used, rest uint64
+	first, period, unit := h.First, int64(h.period), timeUnits[h.unit&3]
+	for i, time := range times[:len(ticks)] {
+		elapsed := uint64(time - first)
+		// Dividing by a constant is a multiplication.
+		whole := elapsed / 1e3
+		if unit != 1e3 {
+			whole = elapsed / unit
+		}
+		ticks[i], used, rest, line = int64(whole), used|(whole-uint64(line)), rest|(elapsed-whole*unit), line+period
 	}
+	return rest == 0 && fits(used, h.timeWidth)
+}
+
+// integersWithin is ticksWithin for values. It also reports false if the summary would lose digits.
+func (b Block) integersWithin(integers []int64, values []float64, line int64) bool {
+	var used, changed uint64
+	if !b.scaled() {
+		if !b.unscaledIntegers(integers, values) {
+			return false
+		}
+		for _, integer := range integers {
+			used, line = used|uint64(integer-line), line+int64(b.step)
+		}
+		return fits(used, b.valueWidth)
+	}
+	power, step := PowerOfTen(b.scale), int64(b.step)
+	for i, value := range values[:len(integers)] {
+		integer := Round(value * power)
+		if changed |= math.Float64bits(float64(integer)/power) ^ math.Float64bits(value); integer <= -maxScaled || integer >= maxScaled {
+			return false
+		}
+		integers[i], used, line = integer, used|uint64(integer-line), line+step
+	}
+	return changed == 0 && fits(used, b.valueWidth)
+}
+
+// fits reports whether some bits all lie within a width.
+func fits(used uint64, width uint8) bool { return used <= math.MaxUint64>>(64-width) }
+
+// unscaledIntegers converts more values as the block's own were. It reports false if that would change one, or if the summary would lose digits.
+func (b Block) unscaledIntegers(integers []int64, values []float64) bool {
 	// Squares of values below this cannot overflow.
 	const largest = 1e150
 	for i, value := range values {
@@ -88,16 +125,6 @@ func (b Block) extendScaled(dst []byte, h *Header, integers []int64) []byte {
 	spread += h.spread(added, sum, squares) + gap*gap*float64(held*added)/float64(held+added)
 	h.total += sum + integers[0]*int64(added)
 	return appendTrailer(dst, h, spread, min(least, low), max(most, high))
-}
-
-// within reports whether every number's distance from the line base + i*step fits a width.
-func within(numbers []int64, base, step int64, width uint8) bool {
-	var used uint64
-	for _, number := range numbers {
-		used |= uint64(number - base)
-		base += step
-	}
-	return used <= math.MaxUint64>>(64-width)
 }
 
 // packMore appends the first held numbers of packed, and then more as pack would.

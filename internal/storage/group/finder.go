@@ -209,7 +209,7 @@ func (f *Finder) findColumn(found *foundColumn, visit int32, sensor *command.Sen
 	}
 	found.position = int32(len(f.Columns))
 	f.Columns = append(f.Columns, usedColumn{OpenColumn: OpenColumn{Column: t.Columns[found.index], Table: t.ID, Sensor: t.Sensors[found.index]}})
-	prefetch.Value(t.Columns[found.index])
+	t.Columns[found.index].PrefetchForAppend()
 }
 
 // Release empties the finder, and lets go of the range's memory.

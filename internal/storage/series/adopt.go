@@ -15,12 +15,13 @@ type Adopted struct {
 // Adopt has the slots show their segments from a stamp on, which is the newest. The column must have nothing unpublished,
 // and readers at that stamp must get a copy of it, as its index lacks those readings. No reader will be below oldest.
 func (w *Writer) Adopt(c *Column, adopted []Adopted, stamp, oldest topology.Stamp, archive Archive) {
-	t := w.fold(&c.shared.Load().tile, c.log, c.phase, c.sealed, oldest, archive)
+	w.foldLog(c, oldest, archive)
+	t := &w.next
 	c.sealed = slices.Concat(c.sealed, slices.Repeat(Progress{never}, max(0, len(c.newest)-len(c.sealed))))
 	for _, a := range adopted {
 		c.sealed[a.Slot], t.archived[a.Slot] = c.newest[a.Slot], c.newest[a.Slot]-1
 		w.marks.add(mark{stamp, a.Slot, a.First})
 	}
-	t.marks, t.lastMark, t.oldest = w.marks.finish(slices.Clip(t.marks)), stamp, never
-	c.install(t, log{}, 1)
+	t.marks, t.oldest, t.trimmed = w.marks.finish(slices.Clip(t.marks)), never, t.trimmed+len(adopted)
+	w.install(c, new(log), 1)
 }

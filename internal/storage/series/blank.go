@@ -1,7 +1,5 @@
 package series
 
-import "slices"
-
 // Deleted reports, for each of some slots, whether any time from first to last is deleted.
 type Deleted map[Slot]func(first, last int64) bool
 
@@ -13,7 +11,7 @@ func (w *Writer) Blank(c *Column, deleted Deleted) *Column {
 			*value, changed = 0, true
 		}
 	}
-	w.next.reset()
+	w.next.reset(v.leaving, v.marks)
 	for slot := range Slot(len(c.newest)) {
 		blocks, touches := v.blocksOf(slot), deleted[slot]
 		for i := range blocks {
@@ -22,25 +20,22 @@ func (w *Writer) Blank(c *Column, deleted Deleted) *Column {
 				w.next.add(b)
 				continue
 			}
-			count := int(b.Count)
-			w.times, w.values = slices.Grow(w.times[:0], count)[:count], slices.Grow(w.values[:0], count)[:count]
-			b.DecodeTimes(0, w.times)
-			b.DecodeValues(0, w.values)
-			for k, time := range w.times {
-				blank(slot, time, &w.values[k])
+			times, values := w.decode(b, 0)
+			for k, time := range times {
+				blank(slot, time, &values[k])
 			}
-			w.next.encode(&w.encoder, w.times, w.values)
+			w.next.encode(&w.encoder, times, values)
 		}
-		w.next.endSlot(v.archivedOf(slot), v.rollupOf(slot))
+		w.next.endSlot(v.archivedOf(slot), new(v.rollupOf(slot)))
 	}
 	var tail log
 	for i, slot := range c.log.slots {
-		p := c.log.points[i]
+		p := c.log.point(i)
 		blank(slot, p.time, &p.value)
-		tail.add(slot, p, c.log.stamps[i])
+		tail.add(slot, p, c.log.stamp(i))
 	}
 	if !changed {
 		return nil
 	}
-	return restore(c.phase, w.next.finish(v.leaving, v.marks), tail, c.sealed)
+	return w.restore(c.phase, &tail, c.sealed)
 }

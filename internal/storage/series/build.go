@@ -1,7 +1,6 @@
 package series
 
 import (
-	"math"
 	"slices"
 
 	"shoal/internal/contract/scan"
@@ -83,10 +82,7 @@ func (r *Reader) buildCells(p *page, wanting *frame, need scan.Need) error {
 func (r *Reader) buildLog(p *page, need scan.Need) {
 	f, first, end := &r.builder.frame, int(p.window.From), int(p.window.To)+1
 	count := int(slices.Max(r.log.slots[first:end])) + 1
-	p.extent = scan.Window{From: math.MaxInt64, To: never}
-	for _, reading := range r.log.points[first:end] {
-		p.extent = scan.Window{From: min(p.extent.From, reading.time), To: max(p.extent.To, reading.time)}
-	}
+	p.extent = r.log.extent(first, end)
 	f.setClasses(r.firstSlots(count), nil, count)
 	f.start(&p.cells, count, scan.Buckets{}, need)
 	r.addEntries(f, first, end, p.extent)

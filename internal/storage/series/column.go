@@ -18,7 +18,6 @@ import (
 	"sync/atomic"
 
 	"shoal/internal/contract/scan"
-	"shoal/internal/storage/block"
 	"shoal/internal/values/topology"
 )
 
@@ -37,17 +36,21 @@ const (
 // Column is the recent readings of one sensor name. Its methods are for the writer,
 // except Snapshot.
 type Column struct {
+	// What every append uses comes first, up to phase.
 	shared atomic.Pointer[version]
-	// log extends the shared version's, unless it is borrowed from a Writer to hold more.
-	log      log
-	borrowed bool
+	// log extends the shared version's, unless it is borrowed from a Writer to hold more, or other readings.
+	log log
+	// newest holds the time of each slot's newest reading.
+	newest []int64
 	// stretchedAt is the stamp from which the log has been longer than usual, or 0.
 	stretchedAt topology.Stamp
 	// capacity and tileBytes describe the shared version, which is seldom in the cache.
 	capacity, tileBytes int
-	// newest holds the time of each slot's newest reading.
-	newest  []int64
-	sensors int
+	sensors             int
+	borrowed            bool
+	// phase staggers block ends and folds between columns.
+	phase uint8
+
 	// sealed is replaced, not changed.
 	sealed Progress
 	// cached belongs to a BlockCache. It is nil unless that keeps some of the column's blocks.
@@ -56,113 +59,43 @@ type Column struct {
 	sealedMisses, sealedReads recentCount
 	// index belongs to the readers. It is nil until they have built a page of it.
 	index atomic.Pointer[index]
-	// phase staggers block ends and folds between columns.
-	phase uint8
 }
 
 // version is a tile with the log that follows it.
 type version struct {
-	tile
-	// sealed holds each slot's sealed time.
-	sealed Progress
-	// log has its full capacity, of which length entries are filled.
-	log    log
+	// What an append changes comes first. length counts the log's entries that are filled.
 	length atomic.Int32
 	// lastStamp is at or above the stamps of those entries. It spares readers a cache miss.
 	lastStamp atomic.Uint64
 	// The times of those entries, if there are any, lie from earliest to latest.
 	earliest, latest atomic.Int64
-	// unsealed is that of the tile, once it has been measured.
-	unsealed atomic.Pointer[Unsealed]
+	// unsealed is that of the tile. The log is wholly sealed only while it has no more than sealedLength entries.
+	unsealed     Unsealed
+	sealedLength int
+
+	// log has its full capacity.
+	log log
+	// sealed holds each slot's sealed time.
+	sealed Progress
+	tile
 }
 
 // fill shows readers the entries of a log that its own starts with.
 func (v *version) fill(l *log) {
-	if shown := int(v.length.Load()); len(l.stamps) > shown {
-		earliest, latest := v.earliest.Load(), v.latest.Load()
-		if shown == 0 {
-			earliest, latest = math.MaxInt64, never
-		}
-		for _, p := range l.points[shown:] {
-			earliest, latest = min(earliest, p.time), max(latest, p.time)
-		}
-		if earliest != v.earliest.Load() {
-			v.earliest.Store(earliest)
-		}
-		v.latest.Store(latest)
-		v.lastStamp.Store(uint64(l.stamps[len(l.stamps)-1]))
-		v.length.Store(int32(len(l.stamps)))
+	shown, n := int(v.length.Load()), len(l.slots)
+	if n <= shown {
+		return
 	}
-}
-
-// tile holds every slot's blocks, side by side.
-type tile struct {
-	// blocks[starts[s]:starts[s+1]] are slot s's, oldest first. Only the last of them
-	// can still grow.
-	starts   []uint32
-	blocks   []block.Header
-	payloads payloads
-	// archived holds, for each slot, the newest time that went to the archive.
-	archived []int64
-	// rollups holds, for each slot, the summary of the archived readings that no rollup
-	// in the archive covers yet. It ends after the last slot that has some.
-	rollups []scan.Summary
-	// leaving is set once the archive has written the blocks at or below archived.
-	// The tile keeps those until then. It is nil if there are none.
-	leaving *atomic.Bool
-	// marks say which of the tile's readings are too new for some reader. No stamp in them
-	// is above lastMark.
-	marks    []marks
-	lastMark topology.Stamp
-	// No reading in the tile or the archive is before oldest, and none is after newest.
-	oldest, newest int64
-	// shift is the tile's stepShift.
-	shift uint8
-}
-
-type point struct {
-	time  int64
-	value float64
-}
-
-// log is readings in the order of their stamps.
-type log struct {
-	slots  []Slot
-	points []point
-	stamps []topology.Stamp
-}
-
-func (l log) prefix(n int) log { return log{l.slots[:n], l.points[:n], l.stamps[:n]} }
-
-func (l *log) add(slot Slot, p point, stamp topology.Stamp) {
-	// A statement that changes only a slice's length needs no write barrier.
-	l.slots = append(l.slots, slot)
-	l.points = append(l.points, p)
-	l.stamps = append(l.stamps, stamp)
-}
-
-func (t *tile) blocksOf(slot Slot) []block.Header {
-	if int(slot) >= len(t.archived) {
-		return nil
+	added := l.extent(shown, n)
+	if shown == 0 || added.From < v.earliest.Load() {
+		v.earliest.Store(added.From)
 	}
-	return t.blocks[t.starts[slot]:t.starts[slot+1]]
-}
-
-func (t *tile) archivedOf(slot Slot) int64 {
-	if int(slot) >= len(t.archived) {
-		return never
+	if shown == 0 || added.To > v.latest.Load() {
+		v.latest.Store(added.To)
 	}
-	return t.archived[slot]
+	v.lastStamp.Store(uint64(l.stamp(n - 1)))
+	v.length.Store(int32(n))
 }
-
-func (t *tile) rollupOf(slot Slot) scan.Summary {
-	if int(slot) >= len(t.rollups) {
-		return scan.Summary{}
-	}
-	return t.rollups[slot]
-}
-
-func (t *tile) block(h *block.Header) block.Block { return t.payloads.block(h) }
 
 // NewColumn returns an empty column. Its phase must be the same on every replica.
 func NewColumn(phase uint8) *Column {
@@ -171,18 +104,18 @@ func NewColumn(phase uint8) *Column {
 	return c
 }
 
-// restore makes a column from a tile and the log that follows it.
-func restore(phase uint8, t tile, tail log, sealed Progress) *Column {
+// restore makes a column from the tile that has been built and the log that follows it.
+func (w *Writer) restore(phase uint8, tail *log, sealed Progress) *Column {
 	c := &Column{phase: phase, sealed: sealed}
-	for slot := range Slot(len(t.archived)) {
-		if blocks := t.blocksOf(slot); len(blocks) > 0 {
+	for slot := range Slot(len(w.next.archived)) {
+		if blocks := w.next.blocksOf(slot); len(blocks) > 0 {
 			c.advance(slot, blocks[len(blocks)-1].Last)
 		}
 	}
 	for i, slot := range tail.slots {
-		c.advance(slot, tail.points[i].time)
+		c.advance(slot, tail.time(i))
 	}
-	c.install(t, tail, 1)
+	w.install(c, tail, 1)
 	return c
 }
 
@@ -215,36 +148,27 @@ func (c *Column) AnySilent(among []Slot, since int64) bool {
 	return slices.ContainsFunc(among, func(slot Slot) bool { return c.Has(slot, never) && !c.Has(slot, since) })
 }
 
-// install shares a tile, with a new log that starts with tail, and is stretch times the usual length.
-func (c *Column) install(t tile, tail log, stretch int) {
-	held, active := 0, c.sensors
-	for slot := range Slot(len(t.archived)) {
-		if t.isTrimmed(slot) {
-			active--
-		}
-		for _, h := range t.blocksOf(slot) {
-			if h.Last > t.archived[slot] {
-				held += int(h.Count)
-			}
-		}
-	}
-	capacity := max(stretch*logPerSensor*active, held/tileShare)
-	capacity = max(capacity*(192+int(c.phase)/2)/256, len(tail.slots))
-	v := &version{tile: t, log: log{make([]Slot, capacity), make([]point, capacity), make([]topology.Stamp, capacity)}}
-	copy(v.log.slots, tail.slots)
-	copy(v.log.points, tail.points)
-	copy(v.log.stamps, tail.stamps)
-	v.fill(&tail)
-	c.log, c.borrowed, c.stretchedAt = v.log.prefix(len(tail.slots)), false, 0
-	c.share(v)
+// install shares the tile that has been built, with a new log that starts with tail, and is stretch times the usual length.
+func (w *Writer) install(c *Column, tail *log, stretch int) {
+	capacity := max(stretch*logPerSensor*(c.sensors-w.next.trimmed), w.next.held/tileShare)
+	t, fresh := w.next.finish(tail.shortestForm(), max(capacity*(192+int(c.phase)/2)/256, len(tail.slots)))
+	fresh.addAll(tail)
+	c.log, c.borrowed, c.stretchedAt = fresh, false, 0
+	c.share(&t)
 }
 
 // These are about what the parts of a column take on disk.
 const storedHeaderBytes, storedEntryBytes, rollupBytes = 24, 13, 56
 
-func (c *Column) share(v *version) {
-	c.capacity, c.tileBytes = len(v.log.slots), len(v.payloads.own)+len(v.payloads.shared)+len(v.blocks)*storedHeaderBytes+len(v.rollups)*rollupBytes
-	v.sealed = c.sealed
+// share publishes a tile, and the column's own log after it.
+func (c *Column) share(t *tile) {
+	c.capacity, c.tileBytes = cap(c.log.slots), len(t.payloads.own)+len(t.payloads.shared)+len(t.blocks)*storedHeaderBytes+len(t.rollups)*rollupBytes
+	v := &version{tile: *t, sealed: c.sealed, log: c.log.prefix(c.capacity), unsealed: t.measureUnsealed(c.sealed)}
+	// A seal covers the log from its start.
+	if last := len(c.log.slots) - 1; last >= 0 && c.log.time(last) <= c.sealed.of(c.log.slots[last]) {
+		v.sealedLength = last + 1
+	}
+	v.fill(&c.log)
 	c.shared.Store(v)
 }
 
@@ -253,6 +177,9 @@ type Snapshot struct {
 	*version
 	filled int
 }
+
+// entries returns the part of the log that has been published.
+func (s Snapshot) entries() *log { return new(s.log.prefix(s.filled)) }
 
 // Snapshot returns what has been published. Any goroutine may call it.
 func (c *Column) Snapshot() Snapshot {

@@ -38,10 +38,10 @@ func (s Snapshot) Append(dst []byte, oldest topology.Stamp) []byte {
 	}
 	dst = wire.AppendUint(dst, s.filled)
 	var stamp topology.Stamp
-	for i, p := range s.log.points[:s.filled] {
-		appendTime(p.time)
-		dst = wire.AppendUint(append(wire.AppendFloat(dst, p.value), s.log.slots[i]), s.log.stamps[i]-stamp)
-		stamp = s.log.stamps[i]
+	for i, slot := range s.log.slots[:s.filled] {
+		appendTime(s.log.time(i))
+		dst = wire.AppendUint(append(wire.AppendFloat(dst, s.log.value(i)), slot), s.log.stamp(i)-stamp)
+		stamp = s.log.stamp(i)
 	}
 	return dst
 }
@@ -53,7 +53,7 @@ func (w *Writer) Read(in *wire.Reader, phase uint8) *Column {
 		time += in.Int()
 		return time
 	}
-	w.next.reset()
+	w.next.reset(nil, nil)
 	var h block.Header
 	for range in.Count() {
 		archived, rollup := int64(never), scan.Summary{}
@@ -64,14 +64,13 @@ func (w *Writer) Read(in *wire.Reader, phase uint8) *Column {
 		for range in.Count() {
 			w.next.add(block.Read(in, readTime(), &h))
 		}
-		w.next.endSlot(archived, rollup)
+		w.next.endSlot(archived, &rollup)
 	}
-	var stamps []marks
 	for range in.Count() {
-		stamps = append(stamps, marks{topology.Stamp(in.Uint()), bytes.Clone(in.Bytes())})
+		w.next.marks = append(w.next.marks, marks{topology.Stamp(in.Uint()), bytes.Clone(in.Bytes())})
 	}
 	count := in.Count()
-	tail := log{make([]Slot, 0, count), make([]point, 0, count), make([]topology.Stamp, 0, count)}
+	tail := logIn(newBody(logWords(logForm{}, count)), logForm{})
 	var stamp topology.Stamp
 	for range count {
 		p, slot := point{readTime(), in.Float()}, in.Byte()
@@ -84,5 +83,5 @@ func (w *Writer) Read(in *wire.Reader, phase uint8) *Column {
 	if in.Err() != nil {
 		return nil
 	}
-	return restore(phase, w.next.finish(nil, stamps), tail, nil)
+	return w.restore(phase, &tail, nil)
 }

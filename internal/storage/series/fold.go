@@ -1,9 +1,7 @@
 package series
 
 import (
-	"bytes"
 	"cmp"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,7 +18,8 @@ const (
 	minCount = 128
 	minSpan  = uint64(5 * time.Minute / time.Microsecond)
 	// A block is archived once its sensor has a reading recentSpan newer, or has
-	// recentBlocks newer blocks. The span covers a dashboard's last 15 minutes.
+	// recentBlocks newer blocks. The span covers a dashboard's last 15 minutes. Sealed
+	// readings may leave a block's start by the same span, which each replica does in its own time.
 	recentSpan   = uint64((15*time.Minute + 30*time.Second) / time.Microsecond)
 	recentBlocks = 16
 )
@@ -47,79 +46,145 @@ type Writer struct {
 	marks   marksBuilder
 	encoder block.Encoder
 	// spare holds logs to lend to columns that take more than their own can hold.
-	spare   []log
-	grouped []point
-	times   []int64
-	values  []float64
+	spare []log
+	// grouped holds a log's readings slot by slot, and decoded some of a block's.
+	grouped, decoded readings
+}
+
+// readings is some times and their values.
+type readings struct {
+	times  []int64
+	values []float64
+}
+
+func (r *readings) resize(n int) { r.times, r.values = resize(r.times, n), resize(r.values, n) }
+
+func (r *readings) part(first, end int32) ([]int64, []float64) {
+	return r.times[first:end], r.values[first:end]
+}
+
+// decode returns a block's readings from a position on.
+func (w *Writer) decode(b block.Block, first int) ([]int64, []float64) {
+	w.decoded.resize(int(b.Count) - first)
+	b.DecodeTimes(first, w.decoded.times)
+	b.DecodeValues(first, w.decoded.values)
+	return w.decoded.times, w.decoded.values
 }
 
 // Append adds those of a slot's readings that are newer than its newest, and calls skip
 // with the position of each other one. Readers see none of them before Publish.
 func (w *Writer) Append(c *Column, slot Slot, times []int64, values []float64, stamp topology.Stamp, skip func(int)) {
 	if !c.borrowed && len(c.log.slots)+len(times) > c.capacity {
-		var spare log
-		if n := len(w.spare); n > 0 {
-			spare, w.spare = w.spare[n-1], w.spare[:n-1]
-		}
-		c.log = log{append(spare.slots, c.log.slots...), append(spare.points, c.log.points...), append(spare.stamps, c.log.stamps...)}
-		c.borrowed = true
+		w.lend(c, c.log.logForm)
 	}
 	for i, time := range times {
-		if c.advance(slot, time) {
-			c.log.add(slot, point{time, values[i]}, stamp)
-		} else {
+		if p := (point{time, values[i]}); !c.advance(slot, time) {
 			skip(i)
+		} else if !c.log.add(slot, p, stamp) {
+			w.lend(c, logForm{})
+			c.log.add(slot, p, stamp)
 		}
+	}
+}
+
+// lend moves a column's log to a spare one of some form, which can grow.
+func (w *Writer) lend(c *Column, form logForm) {
+	var spare log
+	if n := len(w.spare); n > 0 {
+		spare, w.spare = w.spare[n-1], w.spare[:n-1]
+	}
+	spare.logForm = form
+	spare.addAll(&c.log)
+	w.takeBack(c)
+	c.log, c.borrowed = spare, true
+}
+
+// takeBack comes before a column's log is replaced. The log stays as it is until the next lend.
+func (w *Writer) takeBack(c *Column) {
+	const mostSpares, mostSpareWords = 16, 1 << 17
+	if c.borrowed && len(w.spare) < mostSpares && cap(c.log.words) <= mostSpareWords {
+		w.spare = append(w.spare, c.log.prefix(0))
 	}
 }
 
 // TryAppend is Writer.Append for readings that follow each other and the slot's newest, and that fit the log.
 // It reports false, and adds none, in any other case.
 func (c *Column) TryAppend(slot Slot, times []int64, values []float64, stamp topology.Stamp) bool {
-	from, to := len(c.log.slots), len(c.log.slots)+len(times)
-	if int(slot) >= len(c.newest) || c.newest[slot] == never || to > c.capacity || c.borrowed {
+	before := len(c.log.slots)
+	if int(slot) >= len(c.newest) || c.newest[slot] == never || before+len(times) > c.capacity && !c.borrowed {
 		return false
 	}
-	newest, slots, points, stamps := c.newest[slot], c.log.slots[:to], c.log.points[:to], c.log.stamps[:to]
+	newest := c.newest[slot]
 	for i, time := range times {
-		if time <= newest {
+		if time <= newest || !c.log.add(slot, point{time, values[i]}, stamp) {
+			c.log.cut(before)
 			return false
 		}
-		newest, slots[from+i], points[from+i], stamps[from+i] = time, slot, point{time, values[i]}, stamp
+		newest = time
 	}
 	c.newest[slot] = newest
-	c.log.slots = c.log.slots[:to]
-	c.log.points = c.log.points[:to]
-	c.log.stamps = c.log.stamps[:to]
+	return true
+}
+
+// TryAppendOne is TryAppend for one reading, and takes half as long.
+func (c *Column) TryAppendOne(slot Slot, time int64, value float64, stamp topology.Stamp) bool {
+	l, n := &c.log, len(c.log.slots)
+	word := l.timePart(time) | l.valuePart(value)
+	if l.isLong() || !l.holds(word, time, value) || !l.holdsStamp(stamp) || n >= cap(l.slots) || n >= cap(l.words) || n >= cap(l.stamps) || int(slot) >= len(c.newest) {
+		return c.TryAppend(slot, []int64{time}, []float64{value}, stamp)
+	}
+	if newest := c.newest[slot]; time <= newest || newest == never {
+		return false
+	}
+	c.newest[slot] = time
+	l.slots = l.slots[:n+1]
+	l.words = l.words[:n+1]
+	l.stamps = l.stamps[:n+1]
+	l.slots[n], l.words[n], l.stamps[n] = slot, word, uint32(stamp-l.firstStamp)
 	return true
 }
 
 // Publish shows readers what was appended to c. No reader will be below oldest.
 // It reports whether a burst left c with enough archived blocks to be worth a Shed.
 func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swollen bool) {
-	const mostSpares, mostSpareEntries = 16, 1 << 16
-	v := c.shared.Load()
-	// A stretched log that takes longer than stretchStamps to fill has outlived its backlog.
-	const stretchStamps = 10_000
-	if n := len(c.log.stamps); !c.borrowed && (c.stretchedAt == 0 || n == 0 || c.log.stamps[n-1]-c.stretchedAt < stretchStamps) {
-		v.fill(&c.log)
+	v, n := c.shared.Load(), len(c.log.slots)
+	if n <= c.capacity && !c.hasOutlivedBacklog() {
+		if c.borrowed {
+			// Its entries keep their positions, so the tile keeps its id.
+			own := logIn(newBody(logWords(c.log.logForm, c.capacity)), c.log.logForm)
+			own.addAll(&c.log)
+			w.takeBack(c)
+			c.log, c.borrowed = own, false
+			c.share(&v.tile)
+		} else {
+			v.fill(&c.log)
+		}
 		return false
 	}
-	t := w.fold(&v.tile, c.log, c.phase, c.sealed, oldest, archive)
-	swollen = t.leaving != nil && (len(c.log.slots) > 2*c.capacity || !archive.KeepsRecent())
+	w.foldLog(c, oldest, archive)
+	swollen = w.next.leaving != nil && (n > 2*c.capacity || !archive.KeepsRecent())
 	stretch := c.nextStretch()
-	if !archive.KeepsRecent() && len(c.log.slots)-int(v.length.Load()) > logPerSensor*c.sensors {
+	if !archive.KeepsRecent() && n-int(v.length.Load()) > logPerSensor*c.sensors {
 		// The next piece of such a load would not fit the usual log either.
 		stretch = 0
 	}
-	if c.borrowed && len(w.spare) < mostSpares && cap(c.log.points) <= mostSpareEntries {
-		w.spare = append(w.spare, c.log.prefix(0))
-	}
-	stamps := c.log.stamps
-	if c.install(t, log{}, stretch); stretch > 1 {
-		c.stretchedAt = stamps[len(stamps)-1]
+	last := c.log.stamp(n - 1)
+	w.takeBack(c)
+	if w.install(c, new(c.log.successor()), stretch); stretch > 1 {
+		c.stretchedAt = last
 	}
 	return swollen
+}
+
+// hasOutlivedBacklog reports whether a stretched log should be given up. It looks at the pace only now and then.
+func (c *Column) hasOutlivedBacklog() bool {
+	const stretchStamps = 10_000
+	n := len(c.log.slots)
+	if c.stretchedAt == 0 || n == 0 || c.log.stamp(n-1)-c.stretchedAt < stretchStamps {
+		return false
+	}
+	c.stretchedAt = c.log.stamp(n - 1)
+	return c.nextStretch() == 1
 }
 
 // nextStretch gives a longer log to a column whose backlog comes in small pieces, unless it is much read.
@@ -127,14 +192,14 @@ func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swo
 // after large pieces only wastes memory.
 func (c *Column) nextStretch() int {
 	// A stamp lasts about a millisecond. No content depends on that.
-	const stretch, catchingUp, microsPerStamp, largePiece = 3, 3, 1000, 4
+	const stretch, catchingUp, microsPerStamp, largePiece = 4, 3, 1000, 4
 	// The pace is that of about the last reading of each sensor.
 	l, last := &c.log, len(c.log.slots)-1
 	first, piece := last-c.sensors, last+1-largePiece
-	if min(first, piece) < 0 || l.slots[piece] == l.slots[last] && l.stamps[piece] == l.stamps[last] {
+	if min(first, piece) < 0 || l.slots[piece] == l.slots[last] && l.stamp(piece) == l.stamp(last) {
 		return 1
 	}
-	covered, took := l.points[last].time-l.points[first].time, int64(l.stamps[last]-l.stamps[first])*microsPerStamp
+	covered, took := l.time(last)-l.time(first), int64(l.stamp(last)-l.stamp(first))*microsPerStamp
 	if took > 0 && covered > catchingUp*took && c.index.Load() == nil {
 		return stretch
 	}
@@ -151,26 +216,29 @@ func (w *Writer) Shed(c *Column) bool {
 	if !v.leaving.Load() {
 		return false
 	}
-	shed := &version{tile: w.shed(&v.tile), log: v.log}
-	shed.fill(&c.log)
-	c.share(shed)
+	w.shed(&v.tile)
+	w.install(c, &c.log, 1)
 	return true
 }
 
-// shed returns a tile without its archived blocks.
-func (w *Writer) shed(t *tile) tile {
-	w.next.reset()
+// shed builds a tile without its archived blocks.
+func (w *Writer) shed(t *tile) {
+	w.next.reset(nil, t.marks)
 	for slot := range Slot(len(t.archived)) {
-		w.next.copyBlocks(t, t.staying(slot))
-		w.next.endSlot(t.archived[slot], t.rollupOf(slot))
+		w.next.copySlot(t, slot, t.staying(slot))
 	}
-	return w.next.finish(nil, t.marks)
+}
+
+// shedNext is shed for the tile that has been built.
+func (w *Writer) shedNext() {
+	t, _ := w.next.finish(logForm{}, 0)
+	w.shed(&t)
 }
 
 // Flush archives the blocks that a fold of a column with that phase would. Any goroutine
 // may call it, with a Writer of its own.
 func (w *Writer) Flush(s Snapshot, phase uint8, archive Archive) {
-	w.fold(&s.tile, s.log.prefix(s.filled), phase, s.sealed, ^topology.Stamp(0), archive)
+	w.fold(&s.tile, s.entries(), foldTerms{phase: phase, sealed: s.sealed, oldest: ^topology.Stamp(0), archive: archive})
 }
 
 // Selected is a slot to copy, unless it has no reading from Since on.
@@ -188,7 +256,7 @@ func (w *Writer) Select(c *Column, from []Selected) *Column {
 	for slot := range to {
 		to[slot] = absent
 	}
-	w.next.reset()
+	w.next.reset(v.leaving, nil)
 	var sealed Progress
 	for i, selected := range from {
 		slot := selected.Slot
@@ -196,16 +264,14 @@ func (w *Writer) Select(c *Column, from []Selected) *Column {
 			sealed = append(sealed, never)
 		}
 		if !c.Has(slot, selected.Since) {
-			w.next.endSlot(never, scan.Summary{})
+			w.next.endSlot(never, nil)
 			continue
 		}
 		if to[slot] = Slot(i); sealed != nil {
 			sealed[i] = c.sealed.of(slot)
 		}
-		w.next.copyBlocks(&v.tile, v.blocksOf(slot))
-		w.next.endSlot(v.archivedOf(slot), v.rollupOf(slot))
+		w.next.copySlot(&v.tile, slot, v.blocksOf(slot))
 	}
-	var kept []marks
 	for _, fold := range v.marks {
 		for m := range fold.all() {
 			m.slot = to[m.slot]
@@ -213,231 +279,200 @@ func (w *Writer) Select(c *Column, from []Selected) *Column {
 				w.marks.add(m)
 			}
 		}
-		kept = w.marks.finish(kept)
+		w.next.marks = w.marks.finish(w.next.marks)
 	}
 	var tail log
 	for i, slot := range c.log.slots {
 		if to[slot] != absent {
-			tail.add(to[slot], c.log.points[i], c.log.stamps[i])
+			tail.add(to[slot], c.log.point(i), c.log.stamp(i))
 		}
 	}
 	if len(w.next.blocks) == 0 && len(tail.slots) == 0 {
 		return nil
 	}
-	return restore(c.phase, w.next.finish(v.leaving, kept), tail, sealed)
+	return w.restore(c.phase, &tail, sealed)
 }
 
-// staying returns a slot's blocks that have not gone to the archive.
-func (t *tile) staying(slot Slot) []block.Header {
-	blocks := t.blocksOf(slot)
-	for len(blocks) > 0 && blocks[0].Last <= t.archived[slot] {
-		blocks = blocks[1:]
+// foldTerms says which readings leave memory in a fold.
+type foldTerms struct {
+	phase  uint8
+	sealed Progress
+	// droppable is sealed, or nil if readings may only leave as whole blocks.
+	droppable Progress
+	// No reader will be below oldest.
+	oldest  topology.Stamp
+	archive Archive
+	// staying, unless it is nil, gives how many of each slot's blocks stay, in place of the rules.
+	staying []int64
+}
+
+// foldLog builds a tile that holds all of a column's readings.
+func (w *Writer) foldLog(c *Column, oldest topology.Stamp, archive Archive) {
+	w.fold(&c.shared.Load().tile, &c.log, c.foldTerms(oldest, archive))
+}
+
+func (c *Column) foldTerms(oldest topology.Stamp, archive Archive) foldTerms {
+	terms := foldTerms{phase: c.phase, sealed: c.sealed, oldest: oldest, archive: archive}
+	// Those who read further back would only have to fetch the readings again.
+	if c.cached.Load() == nil {
+		terms.droppable = c.sealed
 	}
-	return blocks
+	return terms
 }
 
-// fold returns a tile that holds the readings of both old and tail.
-func (w *Writer) fold(old *tile, tail log, phase uint8, sealed Progress, oldest topology.Stamp, archive Archive) tile {
-	w.marks.addLog(tail, oldest)
+// fold builds a tile that holds the readings of both old and tail.
+func (w *Writer) fold(old *tile, tail *log, terms foldTerms) {
+	w.marks.addLog(tail, terms.oldest)
 	starts, used := w.groupBySlot(tail)
-	return w.foldSlots(old, used, func(slot Slot) []point { return w.grouped[starts[slot]:starts[slot+1]] }, phase, oldest,
-		func(slot Slot, blocks []block.Header) *atomic.Bool {
-			return w.endSlot(old, slot, blocks[:leavers(blocks, old.archivedOf(slot), slot, sealed, archive)], sealed, archive)
-		})
+	w.foldSlots(old, &w.grouped, starts[:used], starts[1:], &terms)
 }
 
-// foldSlots is fold for readings that are grouped by slot, and whose marks have been added. No slot from used on has any.
-// end ends a slot, given its blocks in the next tile.
-func (w *Writer) foldSlots(old *tile, used int, freshOf func(Slot) []point, phase uint8, oldest topology.Stamp, end func(Slot, []block.Header) *atomic.Bool) tile {
-	leaving := old.leaving
-	if leaving != nil && leaving.Load() {
-		leaving = nil
+// foldSlots is fold for readings whose marks have been added. Slot s has those from starts[s] up to ends[s], and further slots have none.
+func (w *Writer) foldSlots(old *tile, fresh *readings, starts, ends []int32, terms *foldTerms) {
+	b, keepsRecent := &w.next, terms.archive.KeepsRecent()
+	b.reset(old.leaving, w.marks.finish(slices.Clip(after(old.marks, terms.oldest))))
+	if b.leaving != nil && b.leaving.Load() {
+		b.leaving = nil
 	}
-	written := leaving == nil
-	w.next.reset()
-	if old.isWorthSharing() {
-		w.next.shares, w.next.payloads.shared = true, old.payloads.shared
+	written := b.leaving == nil
+	if b.shares = old.isWorthSharing(terms.droppable); b.shares {
+		b.payloads.shared = old.payloads.shared
 	}
-	for slot := range Slot(max(used, len(old.archived))) {
-		blocks, first := old.blocksOf(slot), len(w.next.blocks)
+	for slot := range Slot(max(len(starts), len(old.archived))) {
+		blocks, archived, least := old.blocksOf(slot), old.archivedOf(slot), minCount
 		if written {
 			blocks = old.staying(slot)
 		}
-		if fresh := freshOf(slot); len(fresh) == 0 {
-			ended := max(len(blocks)-1, 0)
-			w.next.keepEnded(old, blocks[:ended])
-			w.next.copyBlocks(old, blocks[ended:])
-		} else {
-			least := minCount
-			if len(blocks) <= 1 && old.archivedOf(slot) == never {
-				least = minCount/2 + int(phase)%minCount
-			}
-			w.extend(old, blocks, fresh, least)
+		if len(blocks) <= 1 && archived == never {
+			least = minCount/2 + int(terms.phase)%minCount
 		}
-		leaving = cmp.Or(end(slot, w.next.blocks[first:]), leaving)
+		rollup := old.rollupOf(slot)
+		if written && !b.shares && len(blocks) > 1 {
+			if through, share := stalePart(blocks, terms.droppable.of(slot)); share > 0 && !terms.archive.Takes(slot) {
+				archived, rollup, blocks = w.keepAfter(old.block(&blocks[0]), through), scan.Summary{}, blocks[1:]
+			}
+		}
+		ended := max(len(blocks)-1, 0)
+		if b.keepEnded(old, blocks[:ended]); int(slot) >= len(starts) || starts[slot] == ends[slot] {
+			b.copyBlocks(old, blocks[ended:])
+		} else if times, values := fresh.part(starts[slot], ends[slot]); len(blocks) > 0 {
+			w.extend(old.block(&blocks[ended]), times, values, least)
+		} else {
+			w.cutBlocks(times, values, least)
+		}
+		blocks = b.current()
+		if terms.staying != nil {
+			blocks = blocks[:max(len(blocks)-int(max(terms.staying[slot], 1)), 0)]
+		} else {
+			blocks = terms.leavers(slot, blocks[:pastBlocks(blocks, keepsRecent)], archived)
+		}
+		b.endSlot(w.archive(slot, blocks, archived, &rollup, terms), &rollup)
 	}
-	return w.next.finish(leaving, w.marks.finish(slices.Clone(after(old.marks, oldest))))
 }
 
-// leavers returns how many of a slot's first blocks have left memory or are to.
-func leavers(blocks []block.Header, archived int64, slot Slot, sealed Progress, archive Archive) (count int) {
+// keepAfter adds what an ended block has after a time, which lies within it. It returns the time of the last reading before.
+func (w *Writer) keepAfter(b block.Block, through int64) int64 {
+	gone := b.Through(through)
+	times, values := w.decode(b, gone)
+	h, ended := w.encoder.Encode(w.next.ended, times, values)
+	w.next.takeEnded(&h, ended)
+	return b.Time(gone - 1)
+}
+
+// pastBlocks returns how many of a slot's first blocks are no longer recent.
+func pastBlocks(blocks []block.Header, keepsRecent bool) (count int) {
 	for ; count < len(blocks)-1; count++ {
-		last := blocks[count].Last
-		recent := len(blocks)-count <= recentBlocks && uint64(blocks[len(blocks)-1].Last-last) <= recentSpan && archive.KeepsRecent()
-		if recent || last > archived && last > sealed.of(slot) && !archive.Takes(slot) {
+		if keepsRecent && len(blocks)-count <= recentBlocks && uint64(blocks[len(blocks)-1].Last-blocks[count].Last) <= recentSpan {
 			break
 		}
 	}
 	return count
 }
 
-// endSlot archives some of a slot's first blocks in the next tile, unless they are sealed, and
-// ends the slot. It returns the archive's flag if there were any.
-func (w *Writer) endSlot(old *tile, slot Slot, leaving []block.Header, sealed Progress, archive Archive) (written *atomic.Bool) {
-	archived, rollup := old.archivedOf(slot), old.rollupOf(slot)
+// leavers returns those of a slot's past blocks that have left memory or are to.
+func (terms *foldTerms) leavers(slot Slot, past []block.Header, archived int64) []block.Header {
+	for i := range past {
+		if past[i].Last > max(archived, terms.sealed.of(slot)) && !terms.archive.Takes(slot) {
+			return past[:i]
+		}
+	}
+	return past
+}
+
+// archive hands over some of a slot's first blocks in the next tile, unless they are sealed. It takes the slot's rollup
+// on, and returns its archived time.
+func (w *Writer) archive(slot Slot, leaving []block.Header, archived int64, rollup *scan.Summary, terms *foldTerms) int64 {
 	for i := range leaving {
 		b := w.next.block(&leaving[i])
 		if b.Last <= archived {
 			continue
 		}
-		if b.Last <= sealed.of(slot) {
-			archived, rollup = b.Last, scan.Summary{}
+		if archived = b.Last; b.Last <= terms.sealed.of(slot) {
+			*rollup = scan.Summary{}
 			continue
 		}
-		archived, written = b.Last, archive.Add(slot, b)
-		end := rollupEnd(&rollup, b)
-		b.AddTo(&rollup, 0, end, ^scan.Need(0))
+		w.next.leaving = cmp.Or(terms.archive.Add(slot, b), w.next.leaving)
+		end := rollupEnd(rollup, b)
+		b.AddTo(rollup, 0, end, ^scan.Need(0))
 		if end < int(b.Count) {
-			archive.AddRollup(slot, b, rollup)
-			rollup = scan.Summary{}
-			b.AddTo(&rollup, end, int(b.Count), ^scan.Need(0))
+			terms.archive.AddRollup(slot, b, *rollup)
+			*rollup = scan.Summary{}
+			b.AddTo(rollup, end, int(b.Count), ^scan.Need(0))
 		}
 	}
-	w.next.endSlot(archived, rollup)
-	return written
+	return archived
 }
 
-// groupBySlot puts slot s's points, in order, at grouped[starts[s]:starts[s+1]].
+// groupBySlot puts slot s's readings, in order, in grouped from starts[s] up to starts[s+1].
 // No slot from used on has any.
-func (w *Writer) groupBySlot(tail log) (starts [slots + 2]int32, used int) {
+func (w *Writer) groupBySlot(tail *log) (starts [slots + 2]int32, used int) {
 	for _, slot := range tail.slots {
-		starts[int(slot)+2]++
-		used = max(used, int(slot)+1)
+		starts[slot%slots+2]++
 	}
 	for slot := 2; slot < len(starts); slot++ {
+		if starts[slot] > 0 {
+			used = slot - 1
+		}
 		starts[slot] += starts[slot-1]
 	}
-	w.grouped = slices.Grow(w.grouped[:0], len(tail.slots))[:len(tail.slots)]
+	w.grouped.resize(len(tail.slots))
+	times, values := w.grouped.times, w.grouped.values[:len(w.grouped.times)]
 	for i, slot := range tail.slots {
-		w.grouped[starts[slot+1]] = tail.points[i]
-		starts[slot+1]++
+		at := starts[slot%slots+1]
+		times[at], values[at], starts[slot%slots+1] = tail.time(i), tail.value(i), at+1
 	}
 	return starts, used
 }
 
-// extend adds a slot's blocks to the next tile, with fresh points after them. The
-// last block, which is cut again from its start, ends with least readings or more.
-func (w *Writer) extend(old *tile, blocks []block.Header, fresh []point, least int) {
-	var open block.Block
-	held := 0
-	if n := len(blocks); n > 0 {
-		w.next.keepEnded(old, blocks[:n-1])
-		open, held = old.block(&blocks[n-1]), int(blocks[n-1].Count)
-	}
-	total := held + len(fresh)
-	w.times, w.values = slices.Grow(w.times[:0], total), slices.Grow(w.values[:0], total)
-	times, values := w.times[:total], w.values[:total]
-	for i, p := range fresh {
-		times[held+i], values[held+i] = p.time, p.value
-	}
-	if held > 0 {
-		staysOpen := total <= least || total <= block.MaxCount && uint64(times[total-1]-open.First) < minSpan
-		if staysOpen && w.next.extend(&w.encoder, open, times[held:], values[held:]) {
+// extend adds a slot's last block to the next tile, with fresh readings after it. It is cut again
+// from its start, and ends with least readings or more.
+func (w *Writer) extend(open block.Block, times []int64, values []float64, least int) {
+	total := int(open.Count) + len(times)
+	if total <= least || total <= block.MaxCount && uint64(times[len(times)-1]-open.First) < minSpan {
+		if h, payloads, ok := w.encoder.Extend(w.next.payloads.own, open, times, values); ok {
+			w.next.take(&h, payloads)
 			return
 		}
-		open.DecodeTimes(0, times[:held])
-		open.DecodeValues(0, values[:held])
 	}
-	for ; len(times) > 0; least = minCount {
+	w.decode(open, 0)
+	all := &w.decoded
+	all.times, all.values = append(all.times, times...), append(all.values, values...)
+	w.cutBlocks(all.times, all.values, least)
+}
+
+// cutBlocks adds a slot's newest readings to the next tile. Their first block ends with least readings or more.
+func (w *Writer) cutBlocks(times []int64, values []float64, least int) {
+	for ; ; least = minCount {
 		count := min(least, len(times))
 		for count < min(len(times), block.MaxCount) && uint64(times[count-1]-times[0]) < minSpan {
 			count++
 		}
 		if count == len(times) {
-			w.next.take(w.encoder.EncodeOpen(w.next.payloads.own, times, values))
+			h, payloads := w.encoder.EncodeOpen(w.next.payloads.own, times, values)
+			w.next.take(&h, payloads)
 			return
 		}
 		w.next.encode(&w.encoder, times[:count], values[:count])
 		times, values = times[count:], values[count:]
 	}
-}
-
-// tileBuilder assembles a tile, slot by slot, in memory that it reuses.
-type tileBuilder struct {
-	tile
-	// shares says that the shared payloads are another tile's. Otherwise they are ended.
-	shares bool
-	ended  []byte
-}
-
-func (b *tileBuilder) reset() {
-	b.starts, b.blocks, b.payloads.own = append(b.starts[:0], 0), b.blocks[:0], b.payloads.own[:0]
-	b.archived, b.rollups = b.archived[:0], b.rollups[:0]
-	b.shares, b.ended, b.payloads.shared = false, b.ended[:0], nil
-}
-
-func (b *tileBuilder) add(from block.Block) {
-	b.take(*from.Header, append(b.payloads.own, from.Payload...))
-}
-
-func (b *tileBuilder) copyBlocks(from *tile, blocks []block.Header) {
-	for i := range blocks {
-		b.add(from.block(&blocks[i]))
-	}
-}
-
-func (b *tileBuilder) encode(encoder *block.Encoder, times []int64, values []float64) {
-	b.take(encoder.Encode(b.payloads.own, times, values))
-}
-
-func (b *tileBuilder) extend(encoder *block.Encoder, open block.Block, times []int64, values []float64) bool {
-	h, payloads, ok := encoder.Extend(b.payloads.own, open, times, values)
-	if ok {
-		b.take(h, payloads)
-	}
-	return ok
-}
-
-// take adds a block whose payload was appended to the builder's.
-func (b *tileBuilder) take(h block.Header, payloads []byte) {
-	h.Offset = uint32(len(b.payloads.own))
-	b.blocks, b.payloads.own = append(b.blocks, h), payloads
-}
-
-func (b *tileBuilder) endSlot(archived int64, rollup scan.Summary) {
-	if rollup.Count > 0 {
-		b.rollups = append(append(b.rollups, make([]scan.Summary, len(b.archived)-len(b.rollups))...), rollup)
-	}
-	b.starts, b.archived = append(b.starts, uint32(len(b.blocks))), append(b.archived, archived)
-}
-
-func (b *tileBuilder) finish(leaving *atomic.Bool, stamps []marks) tile {
-	t := tile{
-		starts: slices.Clone(b.starts), blocks: slices.Clone(b.blocks), payloads: payloads{bytes.Clone(b.payloads.own), b.payloads.shared},
-		archived: slices.Clone(b.archived), rollups: slices.Clone(b.rollups), leaving: leaving, marks: stamps,
-		oldest: math.MaxInt64, newest: never, shift: b.stepShift(),
-	}
-	if !b.shares {
-		t.payloads.shared = bytes.Clone(b.payloads.shared)
-	}
-	for i := range b.blocks {
-		t.oldest, t.newest = min(t.oldest, b.blocks[i].First), max(t.newest, b.blocks[i].Last)
-	}
-	if slices.ContainsFunc(b.archived, func(last int64) bool { return last != never }) {
-		t.oldest = never
-	}
-	if len(stamps) > 0 {
-		t.lastMark = stamps[len(stamps)-1].newest
-	}
-	return t
 }

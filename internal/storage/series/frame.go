@@ -8,7 +8,6 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
-	"shoal/internal/storage/prefetch"
 	"shoal/internal/storage/tally"
 )
 
@@ -171,8 +170,7 @@ func (r *Reader) coverLog(f *frame, window scan.Window) {
 	for first := 0; first < paged; first += logChunk {
 		r.list(window, pageKey{window: scan.Window{From: int64(first), To: int64(min(first+logChunk, paged) - 1)}, width: logPage})
 	}
-	prefetch.Slice(r.log.slots[paged:])
-	prefetch.Slice(r.log.points[paged:])
+	r.log.prefetch(paged, len(r.log.slots))
 	r.findPages(f, 0)
 	for i := range c.pieces {
 		switch piece, p := &c.pieces[i], c.pieces[i].page; {
@@ -206,22 +204,13 @@ func (r *Reader) addLog(f *frame, window scan.Window) {
 
 // addEntries adds the log's readings in a window, from position first up to end.
 func (r *Reader) addEntries(f *frame, first, end int, window scan.Window) {
-	r.addPoints(f, r.log.slots[first:end], r.log.points[first:end], window)
+	r.addPoints(f, &r.log, first, end, window)
 }
 
-// addPoints adds those of some slots' readings that are in a window.
-func (r *Reader) addPoints(f *frame, logged []Slot, points []point, window scan.Window) {
-	length, n := uint64(window.To-window.From), 0
-	cells, times, values := r.scratch(len(logged))
-	classOf, points := &f.classes.of, points[:len(logged)]
-	for i, slot := range logged {
-		class, p := classOf[slot%slots], points[i]
-		cells[n], times[n], values[n] = int32(class), p.time, p.value
-		if uint64(p.time-window.From) > length {
-			class = unwanted
-		}
-		n += int(1 - class>>7)
-	}
+// addPoints is addEntries for any log.
+func (r *Reader) addPoints(f *frame, l *log, first, end int, window scan.Window) {
+	cells, times, values := r.scratch(end - first)
+	n := l.choose(first, &f.classes.of, window, cells, times, values)
 	f.addToBuckets(window, cells[:n], times, values)
 }
 

@@ -1,13 +1,11 @@
 package series
 
 import (
-	"bytes"
 	"math"
 	"math/bits"
 	"slices"
 
 	"shoal/internal/contract/scan"
-	"shoal/internal/storage/prefetch"
 )
 
 // The commonest window slides with the clock and runs to the present. A front page has all that such windows need while
@@ -23,15 +21,14 @@ const (
 
 // front is the part of a page that only a front page has.
 type front struct {
-	// tile points into the tile, as a pageSet does. The cells have its readings, and so many of the log's.
-	tile   *uint32
+	// The cells have a tile's readings, and so many of its log's.
+	tile   tileID
 	logged int
 	// latest is at or after all their times.
 	latest int64
 	// The edge's readings are in bins by time, and edgeStarts holds where each starts.
 	edgeStarts [edgeBins + 1]uint16
-	edgeSlots  []Slot
-	edgePoints []point
+	edge       log
 }
 
 func frontKey(from int64, shift uint8) pageKey {
@@ -73,7 +70,7 @@ func (r *Reader) frontFor(window scan.Window, need scan.Need) *page {
 		// Windows of many lengths slide at once.
 		p = pages.find(frontKey(window.From, pages.shift))
 	}
-	if p == nil || len(r.tile.starts) == 0 || p.tile != &r.tile.starts[0] || p.logged > len(r.log.slots) || p.latest > window.To || need&^p.cells.Keeps() != 0 {
+	if p == nil || p.tile != r.tile.id || p.logged > len(r.log.slots) || p.latest > window.To || need&^p.cells.Keeps() != 0 {
 		return nil
 	}
 	if tick := r.caches.Indexes.tick.Load(); p.used.Load() != tick {
@@ -91,37 +88,28 @@ func (p *page) edgeBin(time int64) int64 {
 
 func (p *page) prefetchFront(s Snapshot, from int64, need scan.Need) {
 	p.cells.Prefetch(0, slots, need)
-	first := p.edgeBefore(from)
-	prefetch.Slice(p.edgeSlots[first:])
-	prefetch.Slice(p.edgePoints[first:])
+	p.edge.prefetch(p.edgeBefore(from), len(p.edge.slots))
 	if p.logged < s.filled {
-		end := min(s.filled, p.logged+logStride)
-		prefetch.Slice(s.log.slots[p.logged:end])
-		prefetch.Slice(s.log.points[p.logged:end])
+		s.log.prefetch(p.logged, min(s.filled, p.logged+logStride))
 	}
 }
 
 // addFront is addColumn for a front page.
 func (r *Reader) addFront(f *frame, p *page, window scan.Window, present []int64) {
 	f.cells.AddCells(0, &p.cells, f.members)
-	first := p.edgeBefore(window.From)
-	r.addPoints(f, p.edgeSlots[first:], p.edgePoints[first:], window)
+	first, end := p.edgeBefore(window.From), len(p.edge.slots)
+	r.addPoints(f, &p.edge, first, end, window)
 	r.addEntries(f, p.logged, len(r.log.slots), window)
 	for i := 0; i < len(f.members) && present != nil; i++ {
-		if m := f.members[i]; int(m.From) < p.cells.Len() && p.cells.Count(int(m.From)) > 0 ||
-			hasPoint(p.edgeSlots[first:], p.edgePoints[first:], m.From, window) || hasPoint(r.log.slots[p.logged:], r.log.points[p.logged:], m.From, window) {
+		if m := f.members[i]; p.hasCell(m.From) || p.edge.has(first, end, m.From, window) || r.log.has(p.logged, len(r.log.slots), m.From, window) {
 			present[m.To]++
 		}
 	}
 }
 
-func hasPoint(owners []Slot, points []point, slot Slot, window scan.Window) bool {
-	for i := 0; ; i++ {
-		skipped := bytes.IndexByte(owners[i:], slot)
-		if i += skipped; skipped < 0 || points[i].time >= window.From && points[i].time <= window.To {
-			return skipped >= 0
-		}
-	}
+// hasCell reports whether a slot has readings after a front page's edge.
+func (p *page) hasCell(slot Slot) bool {
+	return int(slot) < p.cells.Len() && p.cells.Count(int(slot)) > 0
 }
 
 // needFront is frontFor, but builds a page if it can.
@@ -150,7 +138,7 @@ func (r *Reader) missFront(window scan.Window, need scan.Need, price uint32) {
 		// The queries that read the page before this one will read this one too.
 		need |= c.pages.keeps(key) | c.pages.keeps(frontKey(key.window.From-1, c.shift))
 	}
-	p := &page{pageKey: key, front: front{tile: &t.starts[0], logged: len(r.log.slots), latest: latest}}
+	p := &page{pageKey: key, front: front{tile: t.id, logged: len(r.log.slots), latest: latest}}
 	if r.buildFront(p, keptFor(need)) {
 		r.caches.Indexes.add(r.column, t, p)
 	}
@@ -161,9 +149,9 @@ func (r *Reader) buildFront(p *page, need scan.Need) (built bool) {
 	if !r.decodeAll(p.window, mostStepReadings) {
 		return false
 	}
-	for i, reading := range r.log.points {
-		if reading.time >= p.window.From && reading.time <= p.window.To {
-			b.slots, b.times, b.values = append(b.slots, r.log.slots[i]), append(b.times, reading.time), append(b.values, reading.value)
+	for i, slot := range r.log.slots {
+		if time := r.log.time(i); time >= p.window.From && time <= p.window.To {
+			b.slots, b.times, b.values = append(b.slots, slot), append(b.times, time), append(b.values, r.log.value(i))
 		}
 	}
 	if len(b.slots) > math.MaxUint16 {
@@ -176,11 +164,11 @@ func (r *Reader) buildFront(p *page, need scan.Need) (built bool) {
 		p.edgeStarts[bin+1] += p.edgeStarts[bin]
 	}
 	// Each bin is filled from its end, which leaves edgeStarts as it should be.
-	p.edgeSlots, p.edgePoints = make([]Slot, len(b.slots)), make([]point, len(b.slots))
+	p.edge = newPoints(len(b.slots))
 	for i, time := range b.times {
 		at := &p.edgeStarts[p.edgeBin(time)]
 		*at--
-		p.edgeSlots[*at], p.edgePoints[*at] = b.slots[i], point{time, b.values[i]}
+		p.edge.setPoint(int(*at), b.slots[i], point{time, b.values[i]})
 	}
 
 	count, later := len(r.tile.archived), scan.Window{From: p.window.To + 1, To: math.MaxInt64}

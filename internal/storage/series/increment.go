@@ -48,7 +48,7 @@ func (s Snapshot) Progress() Progress {
 		}
 	}
 	for i, slot := range s.log.slots[:s.filled] {
-		newest[slot] = s.log.points[i].time
+		newest[slot] = s.log.time(i)
 	}
 	return newest
 }
@@ -140,7 +140,7 @@ func (w *Incrementer) AppendIncrement(dst []byte, s Snapshot, earlier Progress, 
 
 func (w *Incrementer) gatherReadings(s Snapshot, earlier Progress, pacer *pacer) {
 	x := &w.increment
-	starts, used := w.groupBySlot(s.log.prefix(s.filled))
+	starts, used := w.groupBySlot(s.entries())
 	x.counts, x.logged, x.staying, x.times, x.values = x.counts[:0], x.logged[:0], x.staying[:0], x.times[:0], x.values[:0]
 	for slot := range Slot(max(used, len(s.archived))) {
 		known, blocks := earlier.of(slot), s.blocksOf(slot)
@@ -155,13 +155,12 @@ func (w *Incrementer) gatherReadings(s Snapshot, earlier Progress, pacer *pacer)
 				pacer.step(n)
 			}
 		}
-		logged := w.grouped[starts[slot]:starts[slot+1]]
-		for _, p := range logged {
-			if p.time > known {
-				x.times = append(x.times, p.time)
-				x.values = append(x.values, p.value)
-			}
+		logged, values := w.grouped.part(starts[slot], starts[slot+1])
+		first := 0
+		for first < len(logged) && logged[first] <= known {
+			first++
 		}
+		x.times, x.values = append(x.times, logged[first:]...), append(x.values, values[first:]...)
 		x.starts[slot+1], x.staying = len(x.times), append(x.staying, int64(len(s.staying(slot))))
 		x.counts, x.logged = append(x.counts, int64(len(x.times)-x.starts[slot])), append(x.logged, int64(len(logged)))
 	}
@@ -173,22 +172,22 @@ func (x *increment) gatherStamps(s Snapshot, earlier Progress, oldest topology.S
 	// A slot's marks come in the order of its readings.
 	next, rank := x.starts, [slots]int{}
 	for _, fold := range after(s.marks, oldest) {
-		x.marks = x.marks.prefix(0)
+		x.marks.cut(0)
 		for m := range fold.all() {
 			x.marks.add(m.slot, point{time: m.time}, m.stamp)
 		}
-		x.rankStamps(x.marks, earlier, oldest, &next, &rank)
+		x.rankStamps(&x.marks, earlier, oldest, &next, &rank)
 		p.step(len(x.marks.slots))
 	}
-	x.rankStamps(s.log.prefix(s.filled), earlier, oldest, &next, &rank)
+	x.rankStamps(s.entries(), earlier, oldest, &next, &rank)
 }
 
 // rankStamps takes each slot on from a position in times, and from the rank of its last stamp.
-func (x *increment) rankStamps(l log, earlier Progress, oldest topology.Stamp, next *[slots + 1]int, rank *[slots]int) {
+func (x *increment) rankStamps(l *log, earlier Progress, oldest topology.Stamp, next *[slots + 1]int, rank *[slots]int) {
 	times, ranks, stamps := x.times, x.ranks, x.stamps
-	for i, stamp := range l.stamps {
-		slot, time := l.slots[i]%slots, l.points[i].time
-		if stamp <= oldest || time <= earlier.of(slot) {
+	for i := l.through(oldest, len(l.slots)); i < len(l.slots); i++ {
+		slot, time, stamp := l.slots[i]%slots, l.time(i), l.stamp(i)
+		if time <= earlier.of(slot) {
 			continue
 		}
 		if n := len(stamps); n == 0 || stamps[n-1] != int64(stamp) {

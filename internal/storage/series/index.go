@@ -29,11 +29,10 @@ type index struct {
 
 // pageSet is the pages that are right for one tile. It only ever gains pages.
 type pageSet struct {
-	// tile points into the tile, at a part that is small enough to outlive it.
-	tile *uint32
+	tile tileID
 	// newest holds the time of each slot's newest reading in that tile.
 	newest []int64
-	// shift is a tile's stepShift. It stays while the sensors' rates are much the same.
+	// shift is a tile's. It stays while the sensors' rates are much the same.
 	shift uint8
 	// table is a hash table with linear probing. Its length is a power of two.
 	table []atomic.Pointer[page]
@@ -85,7 +84,7 @@ type page struct {
 
 func (p *page) size() int64 {
 	const overhead = 512
-	return int64(overhead + 2*len(p.bins) + len(p.slots) + p.readings.Bytes() + p.cells.Bytes() + 17*len(p.edgeSlots))
+	return int64(overhead + 2*len(p.bins) + len(p.slots) + p.readings.Bytes() + p.cells.Bytes() + 17*len(p.edge.slots))
 }
 
 const (
@@ -94,21 +93,6 @@ const (
 	// maxStepShift makes a step of about an hour.
 	maxStepShift = 32
 )
-
-// stepShift returns the logarithm of the width of step that suits the tile's rate of readings.
-func (t *tile) stepShift() uint8 {
-	var sensors, rate float64
-	for slot := range Slot(len(t.archived)) {
-		if blocks := t.blocksOf(slot); len(blocks) > 0 {
-			gaps := -1
-			for i := range blocks {
-				gaps += int(blocks[i].Count)
-			}
-			sensors, rate = sensors+1, rate+float64(gaps)/float64(uint64(blocks[len(blocks)-1].Last-blocks[0].First)|1)
-		}
-	}
-	return uint8(bits.Len64(uint64(min(stepReadings*max(sensors, 1)/rate, 1<<maxStepShift))|1) - 1)
-}
 
 // home returns where the search for a key with that hash starts.
 func (s *pageSet) home(hash uint64) *atomic.Pointer[page] {
@@ -159,7 +143,7 @@ func (s *pageSet) all() iter.Seq[*page] {
 
 // newPageSet returns a set with no table.
 func newPageSet(t *tile) *pageSet {
-	s := &pageSet{tile: &t.starts[0], newest: make([]int64, len(t.archived)), shift: t.shift}
+	s := &pageSet{tile: t.id, newest: make([]int64, len(t.archived)), shift: t.shift}
 	for slot := range s.newest {
 		s.newest[slot] = never
 		if blocks := t.blocksOf(Slot(slot)); len(blocks) > 0 {
@@ -227,13 +211,13 @@ func (t *tile) firstAfter(slot Slot, time int64) int64 {
 
 // pagesFor returns the pages that are right for a tile, or nil if there are none.
 func (x *index) pagesFor(t *tile, all *Indexes) *pageSet {
-	if s := x.pages.Load(); s == nil || s.tile == &t.starts[0] {
+	if s := x.pages.Load(); s == nil || s.tile == t.id {
 		return s
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	s := x.pages.Load()
-	if s != nil && s.tile != &t.starts[0] {
+	if s != nil && s.tile != t.id {
 		s = s.advance(t)
 		if s != nil {
 			x.replace(s, all)
@@ -251,7 +235,7 @@ func (x *index) add(t *tile, p *page, all *Indexes) {
 	case s == nil:
 		s = newPageSet(t).fill(new(pageSet), every)
 		x.pages.Store(s)
-	case s.tile != &t.starts[0]:
+	case s.tile != t.id:
 		return
 	case 2*s.count >= len(s.table):
 		s = s.blank().fill(s, every)

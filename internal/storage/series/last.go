@@ -14,11 +14,11 @@ func (r *Reader) lasts(wanted []Slot, window scan.Window) (*[slots]point, error)
 		sought[slot%slots] = true
 	}
 	if window.From <= r.logTo && window.To >= r.logFrom {
-		points := r.log.points[:len(r.log.slots)]
-		prefetch.Slice(points[max(len(points)-slots, 0):])
-		for i := len(points) - 1; i >= 0 && lacking > 0; i-- {
-			if slot := r.log.slots[i] % slots; sought[slot] && points[i].time <= window.To {
-				found[slot], sought[slot] = points[i], false
+		end := len(r.log.slots)
+		r.log.prefetchPoints(max(end-slots, 0), end)
+		for i := end - 1; i >= 0 && lacking > 0; i-- {
+			if slot := r.log.slots[i] % slots; sought[slot] && r.log.time(i) <= window.To {
+				found[slot], sought[slot] = r.log.point(i), false
 				lacking--
 			}
 		}

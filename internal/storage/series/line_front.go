@@ -52,15 +52,14 @@ type lineFront struct {
 // frontEdge has the readings of a line front's edge, by group.
 type frontEdge struct {
 	edgeClasses []uint8
-	edgeSlots   []Slot
-	edgePoints  []point
+	edgePoints  log
 }
 
 // frontGroup says what a line front has of a column: a tile, and so many entries of its log.
 type frontGroup struct {
 	classes *selection
-	// tile is nil if the group has nothing to read.
-	tile *uint32
+	// tile is 0 if the group has nothing to read.
+	tile tileID
 	// Its readings in the edge end at edgeEnd.
 	logged, edgeEnd int32
 }
@@ -71,7 +70,7 @@ type groupSlot struct {
 }
 
 func (p *lineFront) bytes() int {
-	return int(unsafe.Sizeof(*p)) + len(p.groups)*int(unsafe.Sizeof(frontGroup{})) + p.cells.Bytes() + 8*len(p.present) + 3*cap(p.absent) + 18*cap(p.edgePoints)
+	return int(unsafe.Sizeof(*p)) + len(p.groups)*int(unsafe.Sizeof(frontGroup{})) + p.cells.Bytes() + 8*len(p.present) + 3*cap(p.absent) + 18*len(p.edgeClasses)
 }
 
 // sweepFronts drops those that windows have left behind, and returns the size of the others.
@@ -214,24 +213,23 @@ func (p *lineFront) serves(r *Reader, f *frame, part partRead) bool {
 	}
 	prefetch.Slice(p.groups)
 	prefetch.Slice(p.edgeClasses)
-	prefetch.Slice(p.edgePoints)
+	prefetch.Slice(p.edgePoints.words)
 	p.cells.Prefetch(0, p.cells.Len(), f.need)
 	for i := range p.groups {
 		g := &p.groups[i]
 		if g.classes != part.classes.groups[part.first+i] {
 			return false
 		}
-		if g.tile == nil {
+		if g.tile == 0 {
 			continue
 		}
 		s := part.Column.Columns[part.first+i].Snapshot()
-		if unsafe.SliceData(s.starts) != g.tile || s.filled < int(g.logged) {
+		if s.id != g.tile || s.filled < int(g.logged) {
 			return false
 		}
 		if r.snapshots[i] = s; s.filled > int(g.logged) {
-			prefetch.Value(&s.log.stamps[s.filled-1])
-			prefetch.Value(&s.log.slots[g.logged])
-			prefetch.Slice(s.log.points[g.logged:s.filled])
+			prefetch.Value(&s.log.stamps[s.filled*s.log.width()-1])
+			s.log.prefetch(int(g.logged), s.filled)
 			prefetch.Value(&g.classes.classes.of)
 			prefetch.Value(&g.classes.classes.of[slots-1])
 		}
@@ -250,43 +248,41 @@ func (p *lineFront) add(r *Reader, f *frame, part partRead) {
 	if p.reads.Load() < worthyReads {
 		p.reads.Add(1)
 	}
-	window, most := part.Window, len(p.edgePoints)
-	var later [partGroups]log
+	window, most := part.Window, len(p.edgeClasses)
+	// ends holds where each group's visible log ends.
+	var ends [partGroups]int
 	for i, g := range p.groups {
-		if s := &r.snapshots[i]; g.tile != nil && s.filled > int(g.logged) {
+		if s := &r.snapshots[i]; g.tile != 0 {
 			end := s.filled
-			for end > int(g.logged) && s.log.stamps[end-1] > part.Stamp {
+			for end > int(g.logged) && s.log.stamp(end-1) > part.Stamp {
 				end--
 			}
-			later[i], most = log{slots: s.log.slots[g.logged:end], points: s.log.points[g.logged:end]}, most+end-int(g.logged)
+			ends[i], most = end, most+end-int(g.logged)
 		}
 	}
 	cells, times, values := r.scratch(most)
 	n, length := 0, uint64(window.To-window.From)
-	take := func(class uint8, reading point) {
-		cells[n], times[n], values[n] = int32(class), reading.time, reading.value
-		if uint64(reading.time-window.From) > length {
+	for i, class := range p.edgeClasses {
+		cells[n], times[n], values[n] = int32(class), p.edgePoints.time(i), p.edgePoints.value(i)
+		if uint64(times[n]-window.From) > length {
 			class = unwanted
 		}
 		n += int(1 - class>>7)
 	}
-	for i, class := range p.edgeClasses {
-		take(class, p.edgePoints[i])
-	}
 	for i, g := range p.groups {
-		for k, slot := range later[i].slots {
-			take(g.classes.classes.of[slot%slots], later[i].points[k])
+		if later := ends[i] - int(g.logged); later > 0 {
+			n += r.snapshots[i].log.choose(int(g.logged), &g.classes.classes.of, window, cells[n:n+later], times[n:], values[n:])
 		}
 	}
 	f.cells.AddRun(0, &p.cells, 0, p.cells.Len())
 	f.cells.AddReadings(cells[:n], times, values)
 	if part.Present != nil {
-		p.countPresent(part.Present, &later, window)
+		p.countPresent(part.Present, &r.snapshots, &ends, window)
 	}
 }
 
-// countPresent is given what each group has logged since.
-func (p *lineFront) countPresent(present []int64, later *[partGroups]log, window scan.Window) {
+// countPresent is given each group's snapshot, and where its visible log ends.
+func (p *lineFront) countPresent(present []int64, snapshots *[partGroups]Snapshot, ends *[partGroups]int, window scan.Window) {
 	for class, count := range p.present {
 		present[class] += count
 	}
@@ -295,7 +291,8 @@ func (p *lineFront) countPresent(present []int64, later *[partGroups]log, window
 		if m.group > 0 {
 			first = p.groups[m.group-1].edgeEnd
 		}
-		if own := &later[m.group]; hasPoint(p.edgeSlots[first:end], p.edgePoints[first:end], m.From, window) || hasPoint(own.slots, own.points, m.From, window) {
+		logged := int(p.groups[m.group].logged)
+		if p.edgePoints.has(int(first), int(end), m.From, window) || ends[m.group] > logged && snapshots[m.group].log.has(logged, ends[m.group], m.From, window) {
 			present[m.To]++
 		}
 	}
@@ -308,7 +305,7 @@ func (r *Reader) buildLineFront(part partRead, edge scan.Window, need scan.Need)
 	f, b, after := &r.merging, &r.frontEdge, scan.Window{From: edge.To + 1, To: math.MaxInt64}
 	f.start(&p.cells, part.classes.count, scan.Buckets{}, need)
 	defer func() { f.cells = nil }()
-	b.edgeClasses, b.edgeSlots, b.edgePoints = b.edgeClasses[:0], b.edgeSlots[:0], b.edgePoints[:0]
+	b.edgeClasses, b.edgePoints.slots, b.edgePoints.words = b.edgeClasses[:0], b.edgePoints.slots[:0], b.edgePoints.words[:0]
 	part.prefetch(part.first, need)
 	for i := range p.groups {
 		g := &p.groups[i]
@@ -321,40 +318,37 @@ func (r *Reader) buildLineFront(part partRead, edge scan.Window, need scan.Need)
 				return nil, nil
 			}
 			logged := page.logged
-			for p.latest = max(p.latest, page.latest); logged < len(r.log.points) && r.log.points[logged].time <= part.Window.To; logged++ {
-				p.latest = max(p.latest, r.log.points[logged].time)
+			for p.latest = max(p.latest, page.latest); logged < len(r.log.slots) && r.log.time(logged) <= part.Window.To; logged++ {
+				p.latest = max(p.latest, r.log.time(logged))
 			}
 			f.copy(g.classes)
 			f.classes.count, g.tile, g.logged = part.classes.count, page.tile, int32(logged)
 			first := page.edgeBefore(edge.From)
 			f.cells.AddCells(0, &page.cells, f.members)
-			sources := [...]log{{slots: page.edgeSlots[first:], points: page.edgePoints[first:]}, {slots: r.log.slots[page.logged:logged], points: r.log.points[page.logged:logged]}}
-			for _, source := range sources {
-				r.addPoints(f, source.slots, source.points, after)
-				b.takeEdge(source, g.classes, edge)
-			}
+			r.addPoints(f, &page.edge, first, len(page.edge.slots), after)
+			r.addEntries(f, page.logged, logged, after)
+			b.takeEdge(&page.edge, first, len(page.edge.slots), g.classes, edge)
+			b.takeEdge(&r.log, page.logged, logged, g.classes, edge)
 			for _, m := range f.members {
-				if int(m.From) < page.cells.Len() && page.cells.Count(int(m.From)) > 0 ||
-					hasPoint(sources[0].slots, sources[0].points, m.From, after) || hasPoint(sources[1].slots, sources[1].points, m.From, after) {
+				if page.hasCell(m.From) || page.edge.has(first, len(page.edge.slots), m.From, after) || r.log.has(page.logged, logged, m.From, after) {
 					p.present[m.To]++
 				} else {
 					p.absent = append(p.absent, groupSlot{uint8(i), m})
 				}
 			}
 		}
-		g.edgeEnd = int32(len(b.edgePoints))
+		g.edgeEnd = int32(len(b.edgeClasses))
 	}
-	p.edgeClasses, p.edgeSlots, p.edgePoints = bytes.Clone(b.edgeClasses), bytes.Clone(b.edgeSlots), slices.Clone(b.edgePoints)
+	p.edgeClasses, p.edgePoints = bytes.Clone(b.edgeClasses), log{slots: bytes.Clone(b.edgePoints.slots), words: slices.Clone(b.edgePoints.words)}
 	return p, nil
 }
 
-func (e *frontEdge) takeEdge(source log, classes *selection, edge scan.Window) {
-	for i, reading := range source.points {
-		if uint64(reading.time-edge.From) > uint64(edge.To-edge.From) {
-			continue
-		}
-		if slot := source.slots[i]; classes.classes.of[slot%slots] != unwanted {
-			e.edgeClasses, e.edgeSlots, e.edgePoints = append(e.edgeClasses, classes.classes.of[slot%slots]), append(e.edgeSlots, slot), append(e.edgePoints, reading)
+// takeEdge looks at a log's entries from position first up to end.
+func (e *frontEdge) takeEdge(source *log, first, end int, classes *selection, edge scan.Window) {
+	for i := first; i < end; i++ {
+		if slot := source.slots[i]; uint64(source.time(i)-edge.From) <= uint64(edge.To-edge.From) && classes.classes.of[slot%slots] != unwanted {
+			e.edgeClasses = append(e.edgeClasses, classes.classes.of[slot%slots])
+			e.edgePoints.addPoint(slot, source.point(i))
 		}
 	}
 }

@@ -38,11 +38,14 @@ func (b *marksBuilder) add(m mark) {
 }
 
 // addLog adds the marks of a log's entries whose stamps are above oldest.
-func (b *marksBuilder) addLog(l log, oldest topology.Stamp) {
+func (b *marksBuilder) addLog(l *log, oldest topology.Stamp) {
 	encoded, last := b.encoded, b.last
-	for i, stamp := range l.stamps {
-		if m := (mark{stamp, l.slots[i], l.points[i].time}); stamp > oldest && (stamp != last.stamp || m.slot != last.slot) {
+	for i := l.through(oldest, len(l.slots)); i < len(l.slots); i++ {
+		switch m := (mark{l.stamp(i), l.slots[i], l.time(i)}); {
+		case m.stamp != last.stamp:
 			encoded, last = m.appendAfter(encoded, last), m
+		case m.slot != last.slot:
+			encoded, last = wire.AppendVarying(append(encoded, 0, m.slot), m.time-last.time), m
 		}
 	}
 	b.encoded, b.last = encoded, last

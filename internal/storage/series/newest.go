@@ -14,7 +14,7 @@ func (c *Column) Newest(slot Slot) int64 {
 func (s Snapshot) Newest(slot Slot) int64 {
 	for i := s.filled - 1; i >= 0; i-- {
 		if s.log.slots[i] == slot {
-			return s.log.points[i].time
+			return s.log.time(i)
 		}
 	}
 	if blocks := s.blocksOf(slot); len(blocks) > 0 {
@@ -31,7 +31,7 @@ func (c *Column) MayHave(slot Slot, times []int64) bool {
 	}
 	for i, own := range c.log.slots {
 		if own == slot {
-			if _, found := slices.BinarySearch(times, c.log.points[i].time); found {
+			if _, found := slices.BinarySearch(times, c.log.time(i)); found {
 				return true
 			}
 		}

@@ -38,16 +38,18 @@ func PrefetchForRead(columns []*Column, from int64, need scan.Need) {
 	}
 }
 
+// PrefetchForAppend starts to load what PrefetchLog uses.
+func (c *Column) PrefetchForAppend() { prefetch.Field(c, 0, unsafe.Offsetof(c.phase)) }
+
 // PrefetchLog starts to load what appending and publishing some readings uses, whatever their slots.
 func (c *Column) PrefetchLog(readings int) {
 	const mostEntries = 64
-	v := c.shared.Load()
-	prefetch.Field(v, unsafe.Offsetof(v.length), unsafe.Offsetof(v.latest))
-	if from := len(c.log.slots); !c.borrowed {
-		to := min(from+min(readings, mostEntries), c.capacity)
-		prefetch.Slice(c.log.slots[from:to])
-		prefetch.Slice(c.log.points[from:to])
-		prefetch.Slice(c.log.stamps[from:to])
+	v, l := c.shared.Load(), &c.log
+	prefetch.Value(&v.length)
+	if from, to := len(l.slots), min(len(l.slots)+min(readings, mostEntries), c.capacity); !c.borrowed {
+		prefetch.Slice(l.slots[from:to])
+		prefetch.Slice(l.words[len(l.words) : to*l.width()])
+		prefetch.Slice(l.stamps[len(l.stamps) : to*l.width()])
 	}
 }
 
@@ -71,7 +73,7 @@ func PrefetchLast(columns []*Column, slot Slot) {
 		s := c.Snapshot()
 		first, logged := newest(s)
 		if i := bytes.LastIndexByte(logged, slot); i >= 0 {
-			prefetch.Value(&s.log.points[first+i])
+			s.log.prefetchPoints(first+i, first+i+1)
 		} else {
 			prefetch.Slice(s.blocksOf(slot))
 		}
@@ -98,7 +100,7 @@ func PrefetchSlot(columns []*Column, slot Slot, from int64) {
 			if skipped < 0 {
 				break
 			}
-			prefetch.Value(&s.log.points[i])
+			s.log.prefetchPoints(i, i+1)
 		}
 	}
 }
@@ -133,9 +135,7 @@ func prefetchPayloads(blocks []block.Header, payloads *payloads, window scan.Win
 // prefetchLog starts to load the visible log.
 func (r *Reader) prefetchLog() {
 	const mostEntries = 1024
-	log := r.log.prefix(min(len(r.log.slots), mostEntries))
-	prefetch.Slice(log.slots)
-	prefetch.Slice(log.points)
+	r.log.prefetch(0, min(len(r.log.slots), mostEntries))
 }
 
 // prefetchAhead is called before each of some slots is read, in order. It starts to load later ones,

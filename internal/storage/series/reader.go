@@ -93,9 +93,10 @@ func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History, caches 
 	s := c.Snapshot()
 	visible := s.filled
 	if topology.Stamp(s.lastStamp.Load()) > stamp {
-		visible, _ = slices.BinarySearch(s.log.stamps[:visible], stamp+1)
+		visible = s.log.through(stamp, visible)
 	}
-	r.history, r.tile, r.sealed, r.log = history, &s.tile, s.sealed, s.log.prefix(visible)
+	r.history, r.tile, r.sealed, r.log = history, &s.tile, s.sealed, s.log
+	r.log.cut(visible)
 	r.caches, r.column, r.wide, r.coming = caches, c, false, nil
 	r.limited, r.logFrom, r.logTo = s.lastMark > stamp, s.earliest.Load(), never
 	if visible > 0 {
@@ -249,7 +250,7 @@ func (r *Reader) logged(slot Slot, window scan.Window) ([]int64, []float64) {
 	r.placed = positions
 	_, times, values := r.scratch(len(positions))
 	for k, i := range positions {
-		times[k], values[k] = r.log.points[i].time, r.log.points[i].value
+		times[k], values[k] = r.log.time(int(i)), r.log.value(int(i))
 	}
 	first, end := 0, len(times)
 	for first < end && times[first] < window.From {

@@ -13,7 +13,7 @@ import (
 
 // restorer gathers the readings of a column's log and of its increments, slot by slot.
 type restorer struct {
-	points []point
+	readings
 	// next is where each slot's next reading goes.
 	next [slots]int32
 	// stamped lists the readings whose stamps some reader may be below, in the order of those.
@@ -21,7 +21,7 @@ type restorer struct {
 	integers          []int64
 }
 
-// stampedReading is at a position in restorer.points.
+// stampedReading is at a position in restorer.readings.
 type stampedReading struct {
 	stamp    topology.Stamp
 	position int32
@@ -45,12 +45,13 @@ func (w *Incrementer) Extend(c *Column, increments [][]byte, oldest topology.Sta
 	for slot := range slots {
 		r.next[slot], starts[slot+1] = starts[slot], starts[slot+1]+starts[slot]
 	}
-	r.points, r.stamped = resize(r.points, int(starts[slots])), r.stamped[:0]
+	r.resize(int(starts[slots]))
+	r.stamped = r.stamped[:0]
 	for i, slot := range c.log.slots {
-		if stamp := c.log.stamps[i]; stamp > oldest {
+		if stamp := c.log.stamp(i); stamp > oldest {
 			r.stamped = append(r.stamped, stampedReading{stamp, r.next[slot], slot})
 		}
-		r.points[r.next[slot]] = c.log.points[i]
+		r.times[r.next[slot]], r.values[r.next[slot]] = c.log.time(i), c.log.value(i)
 		r.next[slot]++
 	}
 	for _, encoded := range increments {
@@ -77,11 +78,9 @@ func (w *Incrementer) Extend(c *Column, increments [][]byte, oldest topology.Sta
 	if len(old.archived) > len(x.staying) {
 		return nil, wire.ErrMalformed
 	}
-	t := w.foldSlots(old, used, func(slot Slot) []point { return r.points[starts[slot]:ends[slot]] }, c.phase, oldest,
-		func(slot Slot, blocks []block.Header) *atomic.Bool {
-			return w.endSlot(old, slot, blocks[:max(len(blocks)-int(max(x.staying[slot], 1)), 0)], c.sealed, filledArchive{})
-		})
-	return restore(c.phase, w.shed(&t), tail, c.sealed), nil
+	w.foldSlots(old, &r.readings, starts[:used], ends[:], &foldTerms{phase: c.phase, sealed: c.sealed, oldest: oldest, archive: filledArchive{}, staying: x.staying})
+	w.shedNext()
+	return w.restore(c.phase, &tail, c.sealed), nil
 }
 
 // readCounts reads the start of an increment. counts is empty if in fails.
@@ -122,17 +121,15 @@ func (r *restorer) add(x *increment, in *wire.Reader, oldest topology.Stamp) {
 		if count == 0 {
 			continue
 		}
-		r.integers, x.values = resize(r.integers, int(count)), resize(x.values, int(count))
-		points, ticks, period, integer := r.points[r.next[slot]:][:count], x.firstTimes[k], x.periods[k], x.firstValues[k]
-		points[0].time, r.integers[0] = ticks*unit, integer
+		r.integers = resize(r.integers, int(count))
+		times, values := r.part(r.next[slot], r.next[slot]+int32(count))
+		ticks, period, integer := x.firstTimes[k], x.periods[k], x.firstValues[k]
+		times[0], r.integers[0] = ticks*unit, integer
 		for i, gap := range gaps[:count-1] {
 			ticks, integer = ticks+period+gap, integer+changes[i]
-			points[i+1].time, r.integers[i+1] = ticks*unit, integer
+			times[i+1], r.integers[i+1] = ticks*unit, integer
 		}
-		block.Values(x.values, r.integers, uint8(x.scales[k]))
-		for i, value := range x.values {
-			points[i].value = value
-		}
+		block.Values(values, r.integers, uint8(x.scales[k]))
 		k, gaps, changes, r.next[slot] = k+1, gaps[count-1:], changes[count-1:], r.next[slot]+int32(count)
 	}
 }
@@ -181,11 +178,11 @@ func (r *restorer) divide(ends *[slots]int32, marks *marksBuilder) (tail log) {
 	}
 	for slot, end := range ends {
 		for position := end; position < min(r.next[slot], firstStamped[slot]); position++ {
-			tail.add(Slot(slot), r.points[position], 0)
+			tail.add(Slot(slot), point{r.times[position], r.values[position]}, 0)
 		}
 	}
 	for _, reading := range r.stamped {
-		if p := r.points[reading.position]; reading.position < ends[reading.slot] {
+		if p := (point{r.times[reading.position], r.values[reading.position]}); reading.position < ends[reading.slot] {
 			marks.add(mark{reading.stamp, reading.slot, p.time})
 		} else {
 			tail.add(reading.slot, p, reading.stamp)

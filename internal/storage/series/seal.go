@@ -52,8 +52,8 @@ func (s Snapshot) limitsAt(stamp topology.Stamp) (limits [slots]int64) {
 			}
 		}
 	}
-	for i := s.filled - 1; i >= 0 && s.log.stamps[i] > stamp; i-- {
-		limits[s.log.slots[i]] = min(limits[s.log.slots[i]], s.log.points[i].time-1)
+	for i := s.filled - 1; i >= 0 && s.log.stamp(i) > stamp; i-- {
+		limits[s.log.slots[i]] = min(limits[s.log.slots[i]], s.log.time(i)-1)
 	}
 	return limits
 }
@@ -81,18 +81,16 @@ func (w *Writer) Seal(c *Column, among []Slot, stamp, oldest topology.Stamp, arc
 		return
 	}
 	c.sealed = sealed
-	t := s.tile
 	// A backlog's blocks go now, as its column may never fold again. The usual few wait for a fold.
 	const usualBlocks = 4
-	if len(t.blocks) > usualBlocks*c.sensors || !archive.KeepsRecent() {
-		t = w.fold(&t, log{}, c.phase, c.sealed, oldest, archive)
-		if t.leaving == nil {
-			t = w.shed(&t)
-		}
+	if len(s.blocks) <= usualBlocks*c.sensors && archive.KeepsRecent() {
+		c.share(&s.tile)
+		return
 	}
-	next := &version{tile: t, log: s.log}
-	next.fill(&c.log)
-	c.share(next)
+	if w.fold(&s.tile, new(log), c.foldTerms(oldest, archive)); w.next.leaving == nil {
+		w.shedNext()
+	}
+	w.install(c, &c.log, 1)
 }
 
 // AppendSealed appends the snapshot's sealed times, or nothing if it has none.
@@ -110,7 +108,7 @@ func (c *Column) ReadSealed(encoded []byte) error {
 	for c.sealed = nil; in.Len() > 0; c.sealed = append(c.sealed, time) {
 		time += in.Int()
 	}
-	c.shared.Load().sealed = c.sealed
+	c.share(&c.shared.Load().tile)
 	return in.Err()
 }
 
@@ -190,28 +188,22 @@ func (u *Unsealed) Add(other Unsealed) {
 	u.Bytes, u.Overdue = u.Bytes+other.Bytes, u.Overdue+other.Overdue
 }
 
-// Unsealed measures the snapshot. It looks at the blocks only once for each fold.
+// Unsealed measures the snapshot.
 func (s Snapshot) Unsealed() Unsealed {
-	known := s.unsealed.Load()
-	if known == nil {
-		known = new(s.unsealedBlocks())
-		s.unsealed.Store(known)
-	}
-	u := *known
-	// A seal covers the log from its start.
-	if last := s.filled - 1; last >= 0 && s.log.points[last].time > s.sealed.of(s.log.slots[last]) {
+	u := s.unsealed
+	if s.filled > s.sealedLength {
 		u.Bytes += 2 * int64(s.filled)
 	}
 	return u
 }
 
-func (v *version) unsealedBlocks() (u Unsealed) {
-	for slot := range Slot(len(v.archived)) {
-		blocks, sealed := v.blocksOf(slot), v.sealed.of(slot)
-		old := leavers(blocks, never, slot, nil, filledArchive{})
-		for i := len(blocks) - 1; i >= 0 && blocks[i].Last > sealed; i-- {
+func (t *tile) measureUnsealed(sealed Progress) (u Unsealed) {
+	for slot := range Slot(len(t.archived)) {
+		blocks, through := t.blocksOf(slot), sealed.of(slot)
+		past := pastBlocks(blocks, true)
+		for i := len(blocks) - 1; i >= 0 && blocks[i].Last > through; i-- {
 			size := int64(blocks[i].Size) + int64(unsafe.Sizeof(blocks[i]))
-			if u.Bytes += size; i < old {
+			if u.Bytes += size; i < past {
 				u.Overdue += size
 			}
 		}

@@ -42,10 +42,10 @@ func (r *Reader) Summarize(wanted []Slot, window scan.Window, need scan.Need, ou
 // lastLogged sets s to a slot's last reading in a window, if the log has that.
 func (r *Reader) lastLogged(slot Slot, window scan.Window, s *scan.Summary) bool {
 	for end := len(r.log.slots); window.To >= r.logFrom; {
-		if end = bytes.LastIndexByte(r.log.slots[:end], slot); end < 0 || r.log.points[end].time < window.From {
+		if end = bytes.LastIndexByte(r.log.slots[:end], slot); end < 0 || r.log.time(end) < window.From {
 			break
 		}
-		if p := r.log.points[end]; p.time <= window.To {
+		if p := r.log.point(end); p.time <= window.To {
 			s.Count, s.LastTime, s.Last = 1, p.time, p.value
 			return true
 		}

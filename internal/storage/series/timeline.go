@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/prefetch"
@@ -32,9 +31,9 @@ type timeline struct {
 	tiers tiers
 }
 
-// source says how much of a column a timeline has: all up to so many entries of the log with that first slot.
+// source says how much of a column a timeline has: a tile, and so many entries of its log.
 type source struct {
-	log   *Slot
+	tile  tileID
 	taken int
 }
 
@@ -47,8 +46,6 @@ const (
 
 // mostTimelineReadings bounds those with which a timeline starts.
 const mostTimelineReadings = 1 << 20
-
-func (v *version) logIdentity() *Slot { return unsafe.SliceData(v.log.slots) }
 
 func (t *timeline) lastUse() int64 {
 	if t == nil {
@@ -140,19 +137,19 @@ func (t *timeline) lags(group int, c *Column, stamp topology.Stamp) bool {
 		return false
 	}
 	s, own := c.Snapshot(), t.sources[group]
-	return own.log == nil || s.logIdentity() != own.log || own.taken < s.filled && s.log.stamps[own.taken] <= stamp
+	return own.tile == 0 || s.id != own.tile || own.taken < s.filled && s.log.stamp(own.taken) <= stamp
 }
 
 // takeFrom takes what it lacks of the column at which a reader points. The reader's stamp is no lower than the timeline's.
 func (t *timeline) takeFrom(r *Reader, group int, stamp topology.Stamp) {
 	own, newest, selected := &t.sources[group], &t.newest[group], t.classes.groups[group]
-	if identity := unsafe.SliceData(r.log.slots); own.log != nil && identity == own.log {
+	if own.tile != 0 && r.tile.id == own.tile {
 		for ; own.taken < len(r.log.slots); own.taken++ {
-			if slot, p := r.log.slots[own.taken]%slots, r.log.points[own.taken]; selected.classes.of[slot] != unwanted && p.time > newest[slot] {
+			if slot, p := r.log.slots[own.taken]%slots, r.log.point(own.taken); selected.classes.of[slot] != unwanted && p.time > newest[slot] {
 				newest[slot] = p.time
 				t.tiers.add(selected.classes.of[slot], p.time, p.value)
 			}
-			t.stamp = max(t.stamp, r.log.stamps[own.taken])
+			t.stamp = max(t.stamp, r.log.stamp(own.taken))
 		}
 	} else {
 		for _, m := range selected.members {
@@ -169,9 +166,9 @@ func (t *timeline) takeFrom(r *Reader, group int, stamp topology.Stamp) {
 				return !t.tiers.full()
 			})
 		}
-		// All empty logs look alike, and a tile may have more for a later stamp.
-		if *own, t.stamp = (source{identity, len(r.log.slots)}), stamp; cap(r.log.slots) == 0 || r.limited {
-			own.log = nil
+		// A tile may have more for a later stamp.
+		if *own, t.stamp = (source{r.tile.id, len(r.log.slots)}), stamp; r.limited {
+			own.tile = 0
 		}
 	}
 	if t.tiers.flush(r); t.tiers.full() {

@@ -3,7 +3,6 @@ package series
 import (
 	"slices"
 
-	"shoal/internal/contract/scan"
 	"shoal/internal/values/topology"
 )
 
@@ -19,13 +18,12 @@ type Trim struct {
 // Trim returns a new column that is c with some slots trimmed, for Select to drop those that are left empty. c must have nothing unpublished.
 func (w *Writer) Trim(c *Column, trims map[Slot]Trim) *Column {
 	v := c.shared.Load()
-	w.next.reset()
+	w.next.reset(v.leaving, v.marks)
 	for slot := range Slot(len(c.newest)) {
 		blocks, archived := v.blocksOf(slot), v.archivedOf(slot)
 		trim, trimmed := trims[slot]
 		if !trimmed {
-			w.next.copyBlocks(&v.tile, blocks)
-			w.next.endSlot(archived, v.rollupOf(slot))
+			w.next.copySlot(&v.tile, slot, blocks)
 			continue
 		}
 		// Blocks that are leaving would hide the segments.
@@ -42,21 +40,19 @@ func (w *Writer) Trim(c *Column, trims map[Slot]Trim) *Column {
 			case gone == 0:
 				w.next.add(b)
 			case gone < count:
-				w.times, w.values = slices.Grow(w.times[:0], count)[:count-gone], slices.Grow(w.values[:0], count)[:count-gone]
-				b.DecodeTimes(gone, w.times)
-				b.DecodeValues(gone, w.values)
-				w.next.encode(&w.encoder, w.times, w.values)
+				times, values := w.decode(b, gone)
+				w.next.encode(&w.encoder, times, values)
 			}
 		}
-		w.next.endSlot(archived, scan.Summary{})
+		w.next.endSlot(archived, nil)
 	}
 	var tail log
 	for i, slot := range c.log.slots {
-		if trim, trimmed := trims[slot]; !trimmed || c.log.points[i].time > trim.Through {
-			tail.add(slot, c.log.points[i], c.log.stamps[i])
+		if trim, trimmed := trims[slot]; !trimmed || c.log.time(i) > trim.Through {
+			tail.add(slot, c.log.point(i), c.log.stamp(i))
 		}
 	}
-	return restore(c.phase, w.next.finish(v.leaving, v.marks), tail, c.sealed)
+	return w.restore(c.phase, &tail, c.sealed)
 }
 
 // Idle returns trims that leave only the last reading of each slot that is wholly sealed and has had none from a time on.
@@ -83,7 +79,8 @@ func (c *Column) Idle(since int64, oldest topology.Stamp) (trims map[Slot]Trim) 
 // c must have nothing unpublished.
 func (w *Writer) SealedTrims(c *Column, oldest topology.Stamp, archive Archive) map[Slot]Trim {
 	// A trim keeps the stamps of the tile's readings, and not those of the log's.
-	c.install(w.fold(&c.shared.Load().tile, c.log, c.phase, c.sealed, oldest, archive), log{}, 1)
+	w.foldLog(c, oldest, archive)
+	w.install(c, new(log), 1)
 	s, trims := c.Snapshot(), map[Slot]Trim{}
 	for slot := range Slot(len(c.newest)) {
 		sealed, blocks := c.sealed.of(slot), s.blocksOf(slot)
@@ -131,7 +128,7 @@ func (t *tile) isTrimmed(slot Slot) bool {
 func (s Snapshot) lastValue(slot Slot) float64 {
 	for i := s.filled - 1; i >= 0; i-- {
 		if s.log.slots[i] == slot {
-			return s.log.points[i].value
+			return s.log.value(i)
 		}
 	}
 	blocks := s.blocksOf(slot)
@@ -169,15 +166,15 @@ func (c *Column) Lasts(since int64, oldest topology.Stamp) (all []Last) {
 // Revive undoes Lasts, but for the blocks that memory had.
 func (w *Writer) Revive(phase uint8, all []Last) *Column {
 	slices.SortFunc(all, func(a, b Last) int { return int(a.Slot) - int(b.Slot) })
-	w.next.reset()
+	w.next.reset(nil, nil)
 	var sealed Progress
 	for _, last := range all {
 		for ; len(sealed) < int(last.Slot); sealed = append(sealed, never) {
-			w.next.endSlot(never, scan.Summary{})
+			w.next.endSlot(never, nil)
 		}
 		w.next.encode(&w.encoder, []int64{last.Time}, []float64{last.Value})
-		w.next.endSlot(last.Time-1, scan.Summary{})
+		w.next.endSlot(last.Time-1, nil)
 		sealed = append(sealed, last.Time)
 	}
-	return restore(phase, w.next.finish(nil, nil), log{}, sealed)
+	return w.restore(phase, new(log), sealed)
 }
