@@ -21,8 +21,8 @@ type changer struct {
 	r      *Range
 	stamp  topology.Stamp
 	number uint64
-	// stored is nil until a row is read, and is open until close. sealed holds what it may lack.
-	// Both are opened again after rows have been written ahead, which aheadWrites counts.
+	// stored is nil until a row is read from the disk, and is open until close. sealed holds what it may lack.
+	// Both are taken again after rows have been written ahead, which aheadWrites counts.
 	stored      *pebble.Iterator
 	sealed      rows.Overlay
 	aheadWrites uint32
@@ -37,7 +37,7 @@ type changer struct {
 // changeRows applies a command to the range's rows.
 func (r *Range) changeRows(stamp topology.Stamp, apply func(*changer, rowtxn.Range) command.Result) (command.Result, error) {
 	c := changer{r: r, stamp: stamp, number: r.store.nextChange()}
-	result := apply(&c, rowtxn.Range{Rows: &c, Span: r.span, Stamp: stamp, Oldest: r.oldest, Intents: &r.intents, Gate: &r.gate})
+	result := apply(&c, rowtxn.Range{Rows: &c, Span: r.span, Stamp: stamp, Oldest: r.oldest, Intents: &r.intents, Records: &r.records, Gate: &r.gate})
 	c.close()
 	r.appender.end()
 	r.publish()
@@ -145,15 +145,17 @@ func (c *changer) diskKey(id keyspace.RowID, s keyspace.Shelf) []byte {
 func (c *changer) load(key []byte) []byte {
 	if c.stored == nil || c.aheadWrites != c.r.ahead.writes {
 		c.close()
-		var err error
 		c.sealed, c.aheadWrites = c.r.rows.Sealed(), c.r.ahead.writes
+	}
+	if encoded, ok := c.r.rows.GetOver(c.sealed, string(key)); ok {
+		return encoded
+	}
+	if c.stored == nil {
+		var err error
 		if c.stored, err = c.r.store.db.NewIter(nil); err != nil {
 			c.Note(err)
 			return nil
 		}
-	}
-	if encoded, ok := c.r.rows.GetOver(c.sealed, string(key)); ok {
-		return encoded
 	}
 	encoded, err := disk.Seek(c.stored, key)
 	c.Note(err)

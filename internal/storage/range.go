@@ -70,6 +70,7 @@ type Range struct {
 	rows         rows.Changes
 	ahead        rowsAhead
 	intents      rowtxn.Intents
+	records      rowtxn.Records
 	// horizon is at or below oldest, and the stamps of all open views.
 	horizon topology.Stamp
 	// memoryChange is the number of the last change to what a checkpoint holds.
@@ -396,6 +397,7 @@ func (r *Range) inherit(from *Range) {
 	r.damage = cmp.Or(r.damage, from.damage)
 	r.rows.Inherit(&from.rows)
 	r.intents.Inherit(&from.intents, r.span)
+	r.records.Inherit(&from.records, r.span)
 	r.unswept, r.erased.inherited = r.unswept || from.unswept, true
 	used := r.shelves[:1]
 	for _, e := range r.groups {

@@ -28,6 +28,20 @@ func (r *Range) Unreleased(before topology.Stamp) (requests []command.Request, e
 	return requests, err
 }
 
+// listRecords finds those that the disk has of a range that is being loaded.
+func (r *Range) listRecords() (err error) {
+	for i := 0; i < len(r.shelves) && err == nil && r.damage == nil && slices.Contains(r.tables, keyspace.RequestTable); i++ {
+		var chain rows.Chain
+		from, end := keyspace.Bounds(keyspace.RowPrefix(r.shelves[i], keyspace.RequestTable), r.span)
+		err = r.store.db.Each(from, end, func(key, encoded []byte) error {
+			err := chain.Decode(encoded)
+			r.records.Note(keyspace.ParseRowKey(key), &chain)
+			return err
+		})
+	}
+	return err
+}
+
 // Records visits the records in the view's span that have not expired by its stamp. Their requests have no Deadline.
 func (v *View) Records(visit func(command.Request, command.Decision)) (err error) {
 	if !slices.Contains(v.contents.tables, keyspace.RequestTable) {

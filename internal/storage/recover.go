@@ -131,7 +131,7 @@ func (s *Store) revive(record *savedRange) (*Range, error) {
 		return err
 	})
 	r.publish()
-	return r, err
+	return r, errors.Join(err, r.listRecords())
 }
 
 // deleteOrphans deletes the files, rows and blocks that belong to no range: those of

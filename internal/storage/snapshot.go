@@ -144,6 +144,7 @@ type snapshotImport struct {
 	header  header
 	decoder checkpoint.Decoder
 	intents rowtxn.Intents
+	records rowtxn.Records
 	// parts holds the start of a chunk that comes in several.
 	parts []byte
 	// whole says that the last record has come, and ended that no more may.
@@ -213,6 +214,9 @@ func (m *snapshotImport) stageRow(batch *pebble.Batch, key, encoded []byte) erro
 	if err == nil && chain.Locked {
 		m.intents.Add(chain.Request.ID, keyspace.ParseRowKey(key))
 	}
+	if err == nil && keyspace.TableOfRow(key) == keyspace.RequestTable {
+		m.records.Note(keyspace.ParseRowKey(key), chain)
+	}
 	return err
 }
 
@@ -237,7 +241,7 @@ func (m *snapshotImport) Install(state []byte, replaces []statemachine.Range, do
 	}
 	m.header.shelves = []keyspace.Shelf{m.shelf}
 	r := s.newRange(m.id, m.span, m.header, groups)
-	r.intents, r.unswept = m.intents, len(r.dropped) > 0 || r.sealed != nil
+	r.intents, r.records, r.unswept = m.intents, m.records, len(r.dropped) > 0 || r.sealed != nil
 	r.publish()
 	r.history.Begin(j, missing, missing == nil && len(replaces) == 0 || r.sealed.Covers(m.span))
 	r.capture(j, state)

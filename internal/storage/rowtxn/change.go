@@ -21,10 +21,14 @@ const MaxCheckedBytes = 8 << 20
 type changer struct {
 	*command.Change
 	Range
+	// recordChain is that of the request's record, once recorded has been called.
+	recordChain rows.Chain
 }
 
 // Apply applies any Change but those that drop or forget.
-func (r Range) Apply(change *command.Change) command.Result { return (&changer{change, r}).apply() }
+func (r Range) Apply(change *command.Change) command.Result {
+	return (&changer{Change: change, Range: r}).apply()
+}
 
 func status(s command.Status) command.Result { return command.Result{Status: s} }
 
@@ -348,13 +352,17 @@ func DecodeRecord(row []byte) command.Decision {
 
 // recorded returns the request's record.
 func (c *changer) recorded() command.Decision {
-	chain := c.Get(RecordID(c.Request))
-	return DecodeRecord(chain.At(c.Stamp))
+	if id := RecordID(c.Request); c.Records.has(id) {
+		c.recordChain = c.Get(id)
+	}
+	return DecodeRecord(c.recordChain.At(c.Stamp))
 }
 
+// record follows recorded.
 func (c *changer) record(decision command.Decision, expires topology.Stamp) {
-	id := RecordID(c.Request)
-	chain := c.Get(id)
+	id, chain := RecordID(c.Request), &c.recordChain
 	chain.Add(rows.Version{Stamp: c.Stamp, Expires: expires, Row: decision.Append(nil)})
-	c.Put(id, &chain, c.Stamp)
+	c.Records.sweep(c.Stamp)
+	c.Records.Note(id, chain)
+	c.Put(id, chain, c.Stamp)
 }

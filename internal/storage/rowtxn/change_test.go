@@ -32,8 +32,8 @@ func TestACheckHoldsFewLargeRows(t *testing.T) {
 	const rowBytes = 1 << 20
 	replace := backend.Mutation{Device: keys.Global, Old: []types.Value{}, Seen: 1}
 	c := changer{
-		&command.Change{Kind: command.Prepare, Mutations: slices.Repeat([]backend.Mutation{replace}, 40)},
-		Range{Rows: uniform{row: types.AppendRow(nil, []types.Value{types.NewText(strings.Repeat("x", rowBytes))})}, Span: keyspace.Everything, Gate: &Gate{}},
+		Change: &command.Change{Kind: command.Prepare, Mutations: slices.Repeat([]backend.Mutation{replace}, 40)},
+		Range:  Range{Rows: uniform{row: types.AppendRow(nil, []types.Value{types.NewText(strings.Repeat("x", rowBytes))})}, Span: keyspace.Everything, Gate: &Gate{}},
 	}
 	c.Stamp, c.Request.Deadline = 2, 2
 	if held, result := c.check(); result.Status != command.Done || len(held)*rowBytes > MaxCheckedBytes+rowBytes {

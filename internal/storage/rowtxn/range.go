@@ -20,6 +20,7 @@ type Range struct {
 	// Stamp is the command's, and Oldest the lowest that can be read.
 	Stamp, Oldest topology.Stamp
 	Intents       *Intents
+	Records       *Records
 	Gate          *Gate
 }
 
