@@ -15,7 +15,8 @@ import (
 
 // Backup implements system.Session.
 func (x *execution) Backup() backup.Source {
-	source := backup.Source{Cluster: x.config().Cluster, Exporter: x.config().Exporter, Writer: x.config().Writer}
+	c := x.config()
+	source := backup.Source{Cluster: c.Cluster, Exporter: c.Exporter, Writer: c.Writer, Schema: c.Schema, Reader: c.Reader}
 	if x.session.settings.current.Isolation == settings.RepeatableRead {
 		source.Kept = x.snapshot
 	}

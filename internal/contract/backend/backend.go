@@ -40,6 +40,14 @@ func (s Snapshot) Cutoff(table catalog.TableID) int64 {
 	return s.Catalog.Retention(table).Cutoff(s.Now)
 }
 
+// BackedUpFrom returns the time from which a backup has a table's readings. It has the hidden ones that a roll-up has yet to freeze.
+func (s Snapshot) BackedUpFrom(table catalog.TableID) int64 {
+	if s.Catalog.FrozenTables(table) != nil {
+		return s.Catalog.Deletable(table)
+	}
+	return s.Cutoff(table)
+}
+
 // CheckKeeping fails if a table of some readings has given up the present, as after a long spell of clocks that were ahead,
 // or while they are behind. It could neither save them nor keep them as rejected.
 func (s Snapshot) CheckKeeping(readings []Reading) error {

@@ -32,10 +32,7 @@ func errForeignExport(what string) error {
 }
 
 func (x exporter) ExportLines(ctx context.Context, snapshot backend.Snapshot, table *catalog.Table) ([]byte, error) {
-	from := snapshot.Cutoff(table.ID)
-	if snapshot.Catalog.FrozenTables(table.ID) != nil {
-		from = snapshot.Catalog.Deletable(table.ID)
-	}
+	from := snapshot.BackedUpFrom(table.ID)
 	cursors, err := x.router.ExportLines(ctx, export.Cursor{
 		Table: table.ID, Text: table.HoldsText(), Stamp: snapshot.Stamp, From: from, Span: keys.Prefix(),
 	})

@@ -21,8 +21,10 @@ type Source struct {
 	Cluster string
 	// Exporter may be nil.
 	Exporter backend.Exporter
-	// Writer reaches the counters of sequences, and the claims.
+	// Writer reaches the counters of sequences, and the claims. It starts logs too, with Schema, and Reader reads those.
 	Writer backend.Writer
+	Schema backend.Schema
+	Reader backend.Reader
 	// Kept is the snapshot that the transaction keeps. It has no Stamp if there is none.
 	Kept backend.Snapshot
 }

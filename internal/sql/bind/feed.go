@@ -98,7 +98,7 @@ func (b *binder) feedSource(at int32, written string) (*catalog.Table, relation)
 	switch {
 	case !isTable || b.catalog.Tables[name.Relname] == nil && !b.catalog.Views[name.Relname].IsRefreshed():
 		b.failWithHint(at, pgerrcode.WrongObjectType, "To follow a query, use CREATE MATERIALIZED VIEW ... WITH (refresh = '1s').", "%q is not a table, and has no changes", name.Relname)
-	case !scan.Table.Feed.IsOn():
+	case scan.Table.Feed.Period == 0:
 		b.check(at, feed.ErrNone(scan.Table))
 	}
 	return scan.Table, r

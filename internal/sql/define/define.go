@@ -157,6 +157,9 @@ func (s *Statement) Apply(c *catalog.Catalog) (notices []string, err error) {
 	if err == nil {
 		err = e.link()
 	}
+	if s.Tree.GetCreateStmt() != nil || s.Tree.GetCreateTableAsStmt() != nil || s.Tree.GetAlterSystemStmt() != nil {
+		c.LogForBackups(s.Now)
+	}
 	return e.notices, cmp.Or(err, CheckSize(c))
 }
 

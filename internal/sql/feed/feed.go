@@ -104,7 +104,7 @@ func (f Feed) check(c *catalog.Catalog, after topology.Stamp) error {
 	case f.checkOn(c) != nil || !f.IsStarted(c):
 		return f.errEnded()
 	case after < c.FeedExpiries[table.ID].Freed:
-		err := sqlstate.Errorf(sqlstate.SnapshotTooOld, "the position has expired: %q keeps its changes for %s", f.Table.Name, settings.FormatRetention(table.Feed.Period))
+		err := sqlstate.Errorf(sqlstate.SnapshotTooOld, "the position has expired: %q keeps its changes for %s", f.Table.Name, settings.FormatRetention(table.Feed.Kept()))
 		err.Hint = startAgain
 		return err
 	}

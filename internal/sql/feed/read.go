@@ -42,6 +42,18 @@ func (f Feed) Read(ctx context.Context, reader backend.Reader, snapshot backend.
 	return page, err
 }
 
+// Resume is Read from the text of a position. It reports false if that has ended, which is then no error.
+func (f Feed) Resume(ctx context.Context, reader backend.Reader, snapshot backend.Snapshot, position string) (_ Page, isGood bool, _ error) {
+	after, err := f.Parse(position)
+	if sqlstate.Is(err, sqlstate.SnapshotTooOld) || err == nil && f.check(snapshot.Catalog, after.Stamp) != nil {
+		return Page{}, false, nil
+	} else if err != nil {
+		return Page{}, false, err
+	}
+	page, err := f.read(ctx, reader, snapshot, after)
+	return page, !page.doubts.touch(after), err
+}
+
 // read leaves the page's doubts to its caller.
 func (f Feed) read(ctx context.Context, reader backend.Reader, snapshot backend.Snapshot, after Position) (Page, error) {
 	if err := f.check(snapshot.Catalog, after.Stamp); err != nil {

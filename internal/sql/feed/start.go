@@ -9,9 +9,9 @@ import (
 )
 
 // IsStarted reports whether a snapshot with some catalog can give the feed's first position. One of rows starts with its
-// definition. One of readings starts once every range has been told to log them, which its first reader sees to.
+// definition. One of readings, or of rejected ones, starts once every range has been told to log them, which its first reader sees to.
 func (f Feed) IsStarted(c *catalog.Catalog) bool {
-	return f.Table.Kind != catalog.SeriesTable || c.FeedExpiries[f.Table.ID].Started == f.wholeTag
+	return f.Table.Kind != catalog.SeriesTable && c.Owner(f.Table) == nil || c.FeedExpiries[f.Table.ID].Started == f.wholeTag
 }
 
 // Start makes IsStarted hold for later snapshots, unless the feed ends first. c is a stored catalog that has the feed.

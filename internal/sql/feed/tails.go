@@ -139,7 +139,8 @@ func (t *Tails) follow(own *tail) {
 
 // poll reads once, at a snapshot that is taken after the waiters came. It returns those who wait on.
 func (t *Tails) poll(own *tail, waiting []*waiter) (_ []*waiter, pause time.Duration) {
-	ctx, began := context.Background(), time.Now()
+	// Each read has the deadline of a request, so its waiters are refused as promptly.
+	ctx, began := backend.Afresh(context.Background()), time.Now()
 	from := waiting[0].after
 	for _, w := range waiting {
 		from = Position{min(from.Stamp, w.after.Stamp), min(from.ReadAt, w.after.ReadAt)}

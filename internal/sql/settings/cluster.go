@@ -20,6 +20,9 @@ const ClusterPrefix = "shoal."
 // ArchiveSetting names the bucket for old history.
 const ArchiveSetting = "shoal.archive"
 
+// BackupChanges says for how long every table keeps its changes for a backup that follows.
+const BackupChanges = "shoal.backup_changes"
+
 const (
 	maxLead = 500 * time.Millisecond
 	century = 100 * longestYear * 24 * time.Hour
@@ -29,7 +32,8 @@ const (
 func Cluster(c *catalog.Catalog) iter.Seq2[string, string] {
 	s := c.Settings
 	return func(yield func(name, value string) bool) {
-		_ = yield(ArchiveSetting, s.Archive) && yield("shoal.audit_retention", formatDuration(s.AuditPeriod())) && yield("shoal.balancing", onOff(s.Balancing)) &&
+		_ = yield(ArchiveSetting, s.Archive) && yield("shoal.audit_retention", formatDuration(s.AuditPeriod())) &&
+			yield(BackupChanges, formatDuration(s.BackupChanges)) && yield("shoal.balancing", onOff(s.Balancing)) &&
 			yield(Buckets, FormatNames(s.Buckets)) && yield(DatabaseAliases, FormatNames(s.DatabaseAliases)) && yield("shoal.lead", formatDuration(s.Lead)) &&
 			yield("shoal.max_future", formatDuration(s.MaxFuture)) && yield("shoal.repair_rate", fmt.Sprint(s.RepairBytes()>>20, "MiB")) &&
 			yield(RetentionSetting, formatDuration(readingsRetention(c)))
@@ -70,6 +74,11 @@ func AlterSystem(c *catalog.Catalog, node *pg.VariableSetStmt, now int64) (err e
 		} else if s.AuditRetention == 0 {
 			s.AuditRetention = century
 		}
+	case BackupChanges:
+		if s.BackupChanges, err = ParseRetention(name, value); err != nil || s.BackupChanges == 0 {
+			return err
+		}
+		return c.CheckV7("a backup that follows")
 	case "shoal.balancing":
 		s.Balancing, err = parseFlag(value)
 	case Buckets, DatabaseAliases:

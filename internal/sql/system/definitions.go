@@ -132,7 +132,7 @@ func listDefinitions(c *catalog.Catalog, hidden func(catalog.TableID) int64, isO
 		add("rule", rule.Table+"."+rule.Name, rule.Statement)
 	}
 	for name, value := range settings.Cluster(c) {
-		if usual, _ := settings.GetCluster(catalog.New(), name); value != usual && name != settings.RetentionSetting {
+		if usual, _ := settings.GetCluster(catalog.New(), name); value != usual && name != settings.RetentionSetting && name != settings.BackupChanges {
 			add("setting", name, fmt.Sprintf("ALTER SYSTEM SET %s = %s", name, literal(value)))
 		}
 	}
@@ -193,7 +193,7 @@ func listOptions(c *catalog.Catalog, table *catalog.Table, add func(kind, name, 
 	} else if table.HoldsText() && owner.QualityCodes != quality.Unstated {
 		add("setting", table.Name+".quality_codes", alter+" RESET (quality_codes)")
 	}
-	if table.Feed.IsOn() {
+	if table.Feed.Period != 0 {
 		set("changes", literal(settings.FormatRetention(table.Feed.Period)))
 	}
 	if period := c.Retention(table.ID).Period; period != inherited {

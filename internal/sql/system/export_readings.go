@@ -1,6 +1,10 @@
 package system
 
 import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
@@ -29,6 +33,9 @@ var backupFunctions = map[string]struct {
 	"owns_backup":   {ownsBackup, types.Bool, []types.Type{types.Timestamptz}},
 	"export_claims": {exportClaims, types.Text, nil},
 	"import_claims": {importClaims, types.Bool, []types.Type{types.Text}},
+	"export_moment": {exportMoment, types.Text, nil},
+	"start_log":     {startLog, types.Bool, []types.Type{types.Text}},
+	"export_log":    {exportLog, types.Bytea, []types.Type{types.Text, types.Text}},
 	"end_restore":   {endRestore, types.Bool, []types.Type{types.Int8}},
 }
 
@@ -96,4 +103,24 @@ func ownsBackup(s Session, args []types.Value) (types.Value, error) {
 		return nil, err
 	})
 	return types.NewBool(owns), err
+}
+
+func exportMoment(s Session, _ []types.Value) (types.Value, error) {
+	moment, err := s.Backup().Moment()
+	if err != nil {
+		return types.Null(), err
+	}
+	accounts, err := exportAccounts(s, nil)
+	moment.Accounts = fmt.Sprintf("%x", sha256.Sum256([]byte(accounts.Text())))
+	text, _ := json.Marshal(moment)
+	return types.NewText(string(text)), err
+}
+
+func startLog(s Session, args []types.Value) (types.Value, error) {
+	return types.NewBool(true), s.Backup().StartLog(s.Context(), s.Committed(), args[0].Text())
+}
+
+func exportLog(s Session, args []types.Value) (types.Value, error) {
+	page, err := s.Backup().Log(s.Context(), args[0].Text(), args[1].Text())
+	return types.NewText(string(page)), err
 }

@@ -48,10 +48,8 @@ func (b *Batch) last() *Sensor {
 func (b *Batch) Add(p *Page) {
 	if len(b.pages) == 0 {
 		b.sensors = map[sensorID]placedSensor{}
-	} else if len(p.Sensors) > 0 && p.Sensors[0].Layers == nil {
-		last, more := b.last(), &p.Sensors[0]
-		last.Unsealed, last.Texts, p.Sensors = append(last.Unsealed, more.Unsealed...), append(last.Texts, more.Texts...), p.Sensors[1:]
-		addPiece(&last.Outline, segment.Piece{Summary: &more.Outline})
+	} else {
+		b.pages[len(b.pages)-1].TakeRest(p)
 	}
 	for i, s := range p.Sensors {
 		b.sensors[sensorID{s.Device, s.Name}] = placedSensor{&p.Sensors[i], p}

@@ -2,7 +2,6 @@ package export
 
 import (
 	"cmp"
-	"slices"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
@@ -13,13 +12,9 @@ import (
 // Outline gives the sensors theirs. That takes longer the more history there is, and needs only the segments, so no snapshot waits for it.
 // pace is called between sensors, and stops it with an error.
 func (p *Page) Outline(files segment.Files, pace func() error) error {
-	r, byName := pageReader{Page: p, files: files, summaries: true}, make([]*Sensor, len(p.Sensors))
-	for i := range byName {
-		byName[i] = &p.Sensors[i]
-	}
-	slices.SortStableFunc(byName, func(a, b *Sensor) int { return cmp.Compare(a.Name, b.Name) })
-	for _, s := range byName {
-		if err := cmp.Or(r.outline(s), pace()); err != nil {
+	r := pageReader{Page: p, files: files}
+	for _, i := range p.byName() {
+		if err := cmp.Or(r.outline(&p.Sensors[i]), pace()); err != nil {
 			return err
 		}
 	}
@@ -29,7 +24,7 @@ func (p *Page) Outline(files segment.Files, pace func() error) error {
 func (r *pageReader) outline(s *Sensor) error {
 	window := scan.Window{From: max(r.From, corrections.Earliest), To: corrections.EveryTime.To}
 	unsealed, err := unsealedStreams(s, window)
-	s.Outline = scan.Summary{}
+	s.Outline, r.summaries = scan.Summary{}, true
 	for _, stream := range unsealed {
 		addPiece(&s.Outline, stream.Piece)
 	}

@@ -65,6 +65,7 @@ type pageReader struct {
 	files     segment.Files
 	layers    []*layerReader
 	summaries bool
+	encoder   block.Encoder
 }
 
 type layerReader struct {

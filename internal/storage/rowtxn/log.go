@@ -15,34 +15,34 @@ func logID(row keyspace.RowID, stamp topology.Stamp) keyspace.RowID {
 }
 
 // putLog stores an entry or a notice, or removes it for all readers if it is nil.
-func (c *changer) putLog(row keyspace.RowID, stamp topology.Stamp, encoded []byte) {
+func (r Range) putLog(row keyspace.RowID, stamp topology.Stamp, encoded []byte) {
 	var chain rows.Chain
 	if encoded != nil {
 		chain.Add(rows.Version{Stamp: stamp, Row: encoded})
-		c.WillLog(row.Table, row.Device, stamp)
+		r.WillLog(row.Table, row.Device, stamp)
 	}
-	c.Put(logID(row, stamp), &chain, c.Stamp)
+	r.Put(logID(row, stamp), &chain, r.Stamp)
 }
 
 // logEntry logs a commit's change of a row. The commits of one stamp share an entry, as they do a version.
-func (c *changer) logEntry(row keyspace.RowID, stamp topology.Stamp, e changelog.Entry, mayShare bool) {
-	if c.Dropped(row.Table) {
+func (r Range) logEntry(row keyspace.RowID, stamp topology.Stamp, e changelog.Entry, mayShare bool) {
+	if r.Dropped(row.Table) {
 		return
 	}
 	var earlier []byte
 	if mayShare {
-		chain := c.Get(logID(row, stamp))
+		chain := r.Get(logID(row, stamp))
 		earlier = chain.At(stamp)
 	}
 	if earlier != nil {
 		first, err := changelog.DecodeEntry(earlier)
-		c.Note(err)
+		r.Note(err)
 		e.Old = first.Old
 	}
 	if !bytes.Equal(e.Old, e.New) {
-		c.putLog(row, stamp, e.Encode())
+		r.putLog(row, stamp, e.Encode())
 	} else if earlier != nil {
-		c.putLog(row, stamp, nil)
+		r.putLog(row, stamp, nil)
 	}
 }
 

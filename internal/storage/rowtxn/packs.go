@@ -12,6 +12,7 @@ import (
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/types"
 	"shoal/internal/values/wire"
 )
@@ -105,6 +106,23 @@ func (p *pack) value(i int) types.Value {
 		return types.NewFloat(p.values[i])
 	}
 	return types.NewText(p.texts[int(p.values[i])])
+}
+
+// EachRow visits a device's stored row or, if that is a pack, each of its rows.
+func EachRow(device keys.Key, stored []byte, visit func([]types.Value)) error {
+	if !IsPack(stored) {
+		in := wire.NewReader(stored)
+		if row := types.ReadRow(&in, nil); in.Err() == nil {
+			visit(row)
+		}
+		return in.Err()
+	}
+	var p pack
+	err := p.decode(stored)
+	for i := 0; i < len(p.times) && err == nil; i++ {
+		visit(p.Row(device, p.sensor, p.times[i], p.value(i)))
+	}
+	return err
 }
 
 // unpacker shows packs as rows. It reuses its memory.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"shoal/internal/storage/block"
+	"shoal/internal/storage/changelog"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
@@ -195,6 +196,9 @@ func (j *rejecter) idOf(row arrivingRow) keyspace.RowID {
 }
 
 func (j *rejecter) putRow(row arrivingRow, chain *rows.Chain, encoded []byte) bool {
+	if j.Holds(keyspace.LoggingMarker(j.run.Table, false)) {
+		j.logEntry(j.idOf(row), j.Stamp, changelog.Entry{Old: chain.At(j.Stamp), New: encoded}, true)
+	}
 	chain.Add(rows.Version{Stamp: j.Stamp, Row: encoded})
 	_, ok := j.Put(j.idOf(row), chain, j.Stamp)
 	return ok

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 )
@@ -81,6 +82,13 @@ func Doubted(s Store) (names []string) {
 		}
 	}
 	return names
+}
+
+// RemoveDir leaves no trace of a dir, if that has no objects.
+func RemoveDir(s Store, dir string) {
+	if f, isFolder := s.(folder); isFolder && checkName(dir) == nil {
+		_ = os.Remove(filepath.Join(string(f), dir)) // It may have some, or be gone.
+	}
 }
 
 // Sync makes the objects under some dirs durable, also those that a Put has left which failed or was killed.

@@ -142,6 +142,8 @@ func List(ctx context.Context, address string, options Options, visit func(*Mani
 	for _, name := range names {
 		manifest, err := readManifest(ctx, store, name)
 		if failures = errors.Join(failures, err); err == nil {
+			log, err := openLog(ctx, store, manifest)
+			manifest.Followed, failures = log.stretches(), errors.Join(failures, err)
 			visit(manifest)
 		}
 	}
@@ -167,8 +169,8 @@ type destination struct {
 	earlier map[string]Part
 }
 
-// openDestination keeps others from pruning it, until its lock is released.
-func (o Options) openDestination(ctx context.Context, address string) (_ *destination, err error) {
+// openDestination keeps others from pruning it, until its lock is released. Unless it may have some of the data, that is not looked for.
+func (o Options) openDestination(ctx context.Context, address string, mayHaveData bool) (_ *destination, err error) {
 	d := new(destination)
 	if d.store, err = objects.Open(address, o.Env); err != nil {
 		return nil, err
@@ -185,7 +187,7 @@ func (o Options) openDestination(ctx context.Context, address string) (_ *destin
 	// A lock that lapses in between must not hide a deletion.
 	d.doubted, _, err = d.lock.others(ctx, deletingKind)
 	var listed []objects.Info
-	if err == nil {
+	if err == nil && mayHaveData {
 		listed, err = listData(ctx, d.store)
 	}
 	if err != nil {
@@ -223,6 +225,8 @@ func (d *destination) noteEarlier(ctx context.Context, name string) {
 	}
 }
 
+var errForeign = errors.New("of another cluster, or another copy of this one; choose another place, or give --take-over if this cluster has replaced that one")
+
 // claim refuses to follow another cluster's backup. A restore would take this one for it, and a pruning would let it go.
 func (d *destination) claim(ctx context.Context, target client.Target, takeOver bool) error {
 	err := target.Retry(ctx, 0, func(connection *pgx.Conn) error {
@@ -244,7 +248,7 @@ func (d *destination) claim(ctx context.Context, target client.Target, takeOver 
 			})
 		}
 		if !isOwn && err == nil {
-			return fmt.Errorf("the newest backup in %s is of another cluster, or another copy of this one; choose another place, or give --take-over if this cluster has replaced that one", d.store)
+			return fmt.Errorf("the newest backup in %s is %w", d.store, errForeign)
 		}
 		return err
 	}
@@ -301,7 +305,6 @@ func (d *destination) finish(ctx context.Context, manifest *Manifest) error {
 		// Two backups that run at once must not take one name.
 		named = named.Add(time.Microsecond + rand.N(time.Second))
 	}
-	return d.lock.whileHeld(ctx, func(ctx context.Context) error {
-		return objects.Write(ctx, d.store, path.Join(manifestsDir, named.UTC().Format(nameLayout)), text)
-	})
+	manifest.name = path.Join(manifestsDir, named.UTC().Format(nameLayout))
+	return d.lock.whileHeld(ctx, func(ctx context.Context) error { return objects.Write(ctx, d.store, manifest.name, text) })
 }

@@ -20,7 +20,7 @@ func TestABackupStoresNoObjectThatAPruningMayYetDelete(t *testing.T) {
 	ctx, server, sum := t.Context(), s3test.Start(t), strings.Repeat("a", 64)
 	options, name := Options{Env: server.Env}, partsDir+"/"+sum
 	backUp := func(ctx context.Context, name string) error {
-		d, err := options.openDestination(ctx, s3test.Address)
+		d, err := options.openDestination(ctx, s3test.Address, true)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -61,7 +61,7 @@ type unsyncable struct{ objects.Store }
 func (unsyncable) Sync(...string) error { return syscall.EIO }
 
 func TestABackupDoesNotCountUnlessTheObjectsThatItFoundAreDurable(t *testing.T) {
-	d, err := Options{}.openDestination(t.Context(), t.TempDir())
+	d, err := Options{}.openDestination(t.Context(), t.TempDir(), true)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -22,8 +22,11 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"shoal/internal/storage/export"
 	"shoal/internal/system/objects"
 	"shoal/internal/tools/client"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/version"
 	"shoal/internal/values/wire"
 )
@@ -56,6 +59,14 @@ type Manifest struct {
 	Revised bool `json:"revised,omitempty"`
 	// Follows has the manifests that were there before this one, and yet are named for its time or a later one.
 	Follows []string `json:"follows,omitempty"`
+	// Moment is nil below cluster version 7.
+	Moment *export.Moment `json:"moment,omitempty"`
+	// Copies is set in a later moment of a backup. It says of each table which copy its changes follow.
+	Copies map[catalog.TableID]Copy `json:"copies,omitempty"`
+	// IsLater, after a restore, says that it is such a moment.
+	IsLater bool `json:"-"`
+	// Followed, in a list, has the stretches of time in which the backup has later moments.
+	Followed []Stretch `json:"-"`
 	// Added, after a backup, is how many bytes its destination did not have yet.
 	Added int64 `json:"-"`
 	// KeptAccounts, after a restore, lists the users and tokens that the cluster already had, with other secrets.
@@ -67,6 +78,15 @@ type Manifest struct {
 	// name and version are those of the manifest's object.
 	name    string
 	version uint32
+	// only, if set, is the one table whose data is wanted.
+	only string
+}
+
+// Copy is the snapshot at which all of a table was stored.
+type Copy struct {
+	Stamp topology.Stamp `json:"stamp"`
+	// From is that of the table then.
+	From int64 `json:"from"`
 }
 
 // Part is a file with some of one table's data.
@@ -194,6 +214,9 @@ func createPart(part Part) (*partWriter, error) {
 }
 
 func (w *partWriter) add(record []byte, rows int) error {
+	if len(record) > maxRecordBytes {
+		return fmt.Errorf("the table %q has over %d bytes that belong together", w.Table, maxRecordBytes)
+	}
 	w.Rows += int64(rows)
 	_, lengthErr := w.compressor.Write(binary.AppendUvarint(nil, uint64(len(record))))
 	_, err := w.compressor.Write(record)

@@ -5,6 +5,8 @@ import (
 	"path"
 	"regexp"
 	"time"
+
+	"shoal/internal/system/objects"
 )
 
 // ownNames matches the objects that backups make, and what a folder has left of one that was cut short.
@@ -57,6 +59,13 @@ func Prune(ctx context.Context, address string, before time.Time, options Option
 			old = append(old, name)
 			continue
 		}
+		log, err := openLog(ctx, store, manifest)
+		if err == nil {
+			manifest.Parts, err = log.appendCopies(ctx, manifest.Parts)
+		}
+		if err != nil {
+			return done, err
+		}
 		for _, o := range manifest.objects() {
 			needed[o.name] = true
 		}
@@ -66,6 +75,15 @@ func Prune(ctx context.Context, address string, before time.Time, options Option
 			for _, part := range manifest.Parts {
 				unneeded, done.Bytes = append(unneeded, part.File), done.Bytes+part.Bytes
 			}
+		}
+	}
+	for _, name := range old {
+		files, err := store.List(ctx, logDir(name))
+		if err != nil {
+			return done, err
+		}
+		for _, info := range files {
+			unneeded, done.Bytes = append(unneeded, info.Name), done.Bytes+info.Bytes
 		}
 	}
 	listed, err := listData(ctx, store)
@@ -81,6 +99,11 @@ func Prune(ctx context.Context, address string, before time.Time, options Option
 			err = options.each(ctx, len(doomed), func(ctx context.Context, i int) error {
 				return held.whileHeld(ctx, func(ctx context.Context) error { return store.Delete(ctx, doomed[i]) })
 			})
+		}
+	}
+	if err == nil {
+		for _, name := range old {
+			objects.RemoveDir(store, logDir(name))
 		}
 	}
 	return done, err

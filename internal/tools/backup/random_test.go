@@ -12,9 +12,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tests/tier"
+	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 )
 
@@ -283,17 +283,27 @@ func sortedAnswer(t *testing.T, connection *pgx.Conn, query string) string {
 	return strings.Join(slices.Sorted(strings.SplitSeq(answer(t, connection, query), "\n")), "\n")
 }
 
-func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
+func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) { restoreRandomSchemas(t, false) }
+
+func TestARandomSchemaThatIsFollowedRestoresToTheSameAnswers(t *testing.T) {
+	restoreRandomSchemas(t, true)
+}
+
+func restoreRandomSchemas(t *testing.T, follows bool) {
 	// The last few also have a line whose segments have all kinds of summary.
 	plain := uint64(tier.Seeds(*schemas))
 	for seed := range plain + max(plain/2, 1) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			source := nodetest.Start(t, 1, nodetest.SealSoon, func(config *node.Config) { config.Segments.SealAge = time.Millisecond })
+			source := nodetest.Start(t, 1, sealAtOnce)
 			m := &schemaMaker{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, cluster: source, connection: source.Connect(0),
 				tables: map[string]map[string]columnType{"equipment": {}}, series: []string{"readings"}}
 			const steps = 150
 			m.createTable()
-			for range steps {
+			var f *follower
+			for i := range steps {
+				if follows && i == steps/2 {
+					f = follow(t, source, t.TempDir(), 1)
+				}
 				pick(m, m.createTable, m.addColumn, m.addColumn, m.changeRows, m.changeRows, m.changeRows, m.changeRows, m.createSeries,
 					m.changeReadings, m.changeReadings, m.createView, m.createView, m.widenView, m.changeSetting, m.alter)()
 			}
@@ -318,7 +328,18 @@ func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
 				m.try("DELETE FROM readings WHERE line = 'busy' AND device = 'd%d' AND ts > '2024-01-01 01:11:11Z'", 100+m.IntN(60))
 			}
 			history := startHistory(t, m.Rand, m.connection)
-			manifest, restored := copyCluster(t, source)
+			var manifest *backup.Manifest
+			var restored *pgx.Conn
+			if follows {
+				f.mark()
+				for range steps / 2 {
+					pick(m, m.changeRows, m.changeRows, m.changeReadings, history.step)()
+				}
+				manifest, restored = restoreAt(t, f.dir, f.mark())
+				f.stop()
+			} else {
+				manifest, restored = copyCluster(t, source)
+			}
 			mustRun(t, restored, manifest.Withheld...)
 
 			queries := []string{retentions, nodetest.BusyLineChart, "SELECT kind, name, statement FROM shoal.definitions WHERE kind NOT IN ('text', 'rejected', 'resume')",
@@ -344,7 +365,10 @@ func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
 					t.Fatalf("%s gives\n%s\nand gave\n%s\nafter\n%s", query, got, want, strings.Join(m.done, ";\n"))
 				}
 			}
-			history.goOn(restored)
+			// A log has the readings that were deleted, and not the ends of their stretches.
+			if !follows {
+				history.goOn(restored)
+			}
 		})
 	}
 }

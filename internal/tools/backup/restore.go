@@ -24,7 +24,9 @@ import (
 // whole backup is intact. If only some views, defaults or tables that it lacks cannot be made again for certain, it restores all
 // else, and returns the manifest with an error that lists them.
 func Restore(ctx context.Context, target client.Target, address string, options Options) (*Manifest, error) {
-	store, manifest, err := options.prepare(ctx, address)
+	store := new(staging)
+	defer store.discard()
+	manifest, err := options.prepare(ctx, target, address, store)
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +42,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 		err = checkCounts(ctx, target, manifest, schema.closed, options.Streams)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the restore stopped part way; %s: %w", remedyFor(err, isPartial), err)
+		return nil, fmt.Errorf("the restore stopped part way; %s: %w", options.remedyFor(err), err)
 	}
 	// Retentions and settings come last, so that none can turn readings away or end a statement.
 	// A paused node could set a sequence or a setting back long after the restore had succeeded without it.
@@ -85,7 +87,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 		err = target.Retry(ctx, 0, func(connection *pgx.Conn) error { return schema.closed.open(ctx, connection) })
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the data is restored, but not all sequences, retentions and settings are; %s: %w", remedyFor(err, isPartial), err)
+		return nil, fmt.Errorf("the data is restored, but not all sequences, retentions and settings are; %s: %w", options.remedyFor(err), err)
 	}
 	if omitted != nil {
 		err = fmt.Errorf("all other data and settings are restored, but these are not, or may have changed, and must be made again by hand:\n%w", errors.Join(omitted...))
@@ -94,8 +96,10 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 }
 
 // remedyFor says what to do about a restore that has stopped.
-func remedyFor(err error, isPartial bool) (remedy string) {
-	if remedy = "start again with a new cluster"; isPartial {
+func (o Options) remedyFor(err error) (remedy string) {
+	if remedy = "start again with a new cluster"; o.As != "" {
+		remedy = "drop its table, and start again"
+	} else if o.Tables != nil {
 		// Dropping them would take their views.
 		remedy = "truncate its tables, and start again"
 	}
@@ -176,25 +180,6 @@ func (o Options) loadParts(ctx context.Context, target client.Target, store obje
 			return awaitRoom(ctx, 0, func() error { return retry(ctx, i, save) })
 		})
 	})
-}
-
-// prepare returns what is to be restored, having checked every byte of it.
-func (o Options) prepare(ctx context.Context, address string) (objects.Store, *Manifest, error) {
-	store, names, err := o.openBackups(ctx, address)
-	if err != nil {
-		return nil, nil, err
-	}
-	manifest, err := o.choose(ctx, store, names)
-	if err == nil && o.Tables != nil {
-		err = manifest.narrow(o.Tables)
-	}
-	if err == nil {
-		err = (&verifier{store, Options{Streams: o.Streams, SkipVerify: o.SkipVerify}, map[string]error{}}).verify(ctx, manifest)
-	}
-	if err == nil {
-		err = nameVectors(ctx, store, manifest)
-	}
-	return store, manifest, err
 }
 
 const longestMaxFuture = "36525d"

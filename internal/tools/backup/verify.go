@@ -59,7 +59,11 @@ func (v *verifier) verify(ctx context.Context, manifest *Manifest) error {
 	if failures == nil {
 		return nil
 	}
-	return fmt.Errorf("the backup of %s is %w: %w", manifest.TakenAt.UTC().Format(time.RFC3339), errDamaged, errors.Join(failures...))
+	return manifest.damaged(errors.Join(failures...))
+}
+
+func (m *Manifest) damaged(cause error) error {
+	return fmt.Errorf("the backup of %s is %w: %w", m.TakenAt.UTC().Format(time.RFC3339), errDamaged, cause)
 }
 
 // watchedReader remembers a failure to read, which says nothing of the bytes.
@@ -94,6 +98,9 @@ func Verify(ctx context.Context, address string, options Options) (sound int, fa
 	v := verifier{store, options, map[string]error{}}
 	for _, name := range slices.Backward(names) {
 		manifest, err := readManifest(ctx, store, name)
+		if err == nil {
+			err = manifest.addLog(ctx, store)
+		}
 		if err == nil {
 			if err = v.verify(ctx, manifest); err == nil {
 				sound++

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,21 +15,13 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"shoal/internal/sql/copyformat"
 	"shoal/internal/storage/segment"
 	"shoal/internal/system/objects"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/sqlstate"
 )
 
-const (
-	// rowsPerRecord is also how many rows a restore writes in one transaction.
-	rowsPerRecord = 5000
-	// bytesPerRecord ends a record of large rows sooner.
-	bytesPerRecord = 4 << 20
-
-	beginSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
-)
+const beginSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 
 // Options says what a command covers, and how hard it works.
 type Options struct {
@@ -46,14 +39,18 @@ type Options struct {
 	SkipVerify bool
 	// At, if set, chooses the newest backup from no later than that.
 	At time.Time
+	// Moment, if set, stands for At among the later moments of a backup that was followed.
+	Moment time.Time
 	// Tables, if set, limits a restore to those and their companions.
 	Tables []string
+	// As, if set, is another name for the only one of Tables, and Where a condition on what is restored of it.
+	As, Where string
 }
 
 // Write adds a backup of the cluster to a folder or a bucket, and stores only what that lacks. The backup holds every
 // write that was acknowledged before the call.
 func Write(ctx context.Context, target client.Target, address string, options Options) (*Manifest, error) {
-	dest, err := options.openDestination(ctx, address)
+	dest, err := options.openDestination(ctx, address, true)
 	if err != nil {
 		return nil, err
 	}
@@ -73,6 +70,38 @@ func Write(ctx context.Context, target client.Target, address string, options Op
 const backupTries = 5
 
 func (o Options) write(ctx context.Context, target client.Target, dest *destination) (*Manifest, error) {
+	manifest, err := o.copyTables(ctx, target, dest, func(connection *pgx.Conn) (m *Manifest, tables []client.Definition, err error) {
+		m = &Manifest{Cluster: dest.cluster, Extended: true, Noted: true}
+		if m.Revised, err = hasRevisedViews(ctx, connection); err == nil {
+			err = takeSnapshot(ctx, connection, m)
+		}
+		if err == nil && m.Revised {
+			err = connection.QueryRow(ctx, "SELECT shoal.export_claims()").Scan(&m.Claims)
+		}
+		if err == nil && !o.NoUsers {
+			err = connection.QueryRow(ctx, accountsCall).Scan(&m.Accounts)
+		}
+		return m, m.Definitions, err
+	})
+	if err == nil {
+		err = target.Retry(ctx, 0, func(connection *pgx.Conn) error {
+			_, err := connection.Exec(ctx, "SELECT shoal.note_backup($1)", manifest.TakenAt)
+			return err
+		})
+	}
+	if err == nil {
+		err = dest.finish(ctx, manifest)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return manifest, nil
+}
+
+const accountsCall = "SELECT shoal.export_accounts()"
+
+// copyTables stores some tables as of one snapshot, and adds their parts to its manifest. start takes that, and chooses them.
+func (o Options) copyTables(ctx context.Context, target client.Target, dest *destination, start func(*pgx.Conn) (*Manifest, []client.Definition, error)) (*Manifest, error) {
 	release, err := keepSegments(ctx, target)
 	if err != nil {
 		return nil, err
@@ -80,7 +109,7 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 	defer release()
 	links := newStreams(target, o.Streams)
 	defer links.close()
-	var manifest Manifest
+	var manifest *Manifest
 	var lines []*line
 	var rows drafts
 	defer rows.discard()
@@ -91,43 +120,25 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 	defer file.Close() // Its bytes are no longer needed.
 	err = target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
 		rows.discard()
-		manifest = Manifest{Cluster: dest.cluster, Extended: true, Noted: true}
-		if manifest.Revised, err = hasRevisedViews(ctx, connection); err == nil {
-			lines, err = takeSnapshot(ctx, connection, &rows, &manifest)
-		}
-		if err == nil && manifest.Revised {
-			err = connection.QueryRow(ctx, "SELECT shoal.export_claims()").Scan(&manifest.Claims)
-		}
-		if err == nil && !o.NoUsers {
-			err = connection.QueryRow(ctx, "SELECT shoal.export_accounts()").Scan(&manifest.Accounts)
+		var tables []client.Definition
+		if manifest, tables, err = start(connection); err == nil {
+			lines, err = readTables(ctx, connection, tables, &rows)
 		}
 		if err == nil {
 			err = o.exportLines(ctx, links, connection, &spool{File: file}, lines)
 		}
 		return err
 	})
-	if err == nil {
-		manifest.Parts, err = rows.store(ctx, dest)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil {
+	if manifest.Parts, err = rows.store(ctx, dest); err == nil {
 		err = o.storeLines(ctx, links, dest, lines)
 	}
 	for _, l := range lines {
 		manifest.Parts = append(manifest.Parts, l.Part)
 	}
-	if err == nil {
-		err = target.Retry(ctx, 0, func(connection *pgx.Conn) error {
-			_, err := connection.Exec(ctx, "SELECT shoal.note_backup($1)", manifest.TakenAt)
-			return err
-		})
-	}
-	if err == nil {
-		err = dest.finish(ctx, &manifest)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return &manifest, nil
+	return manifest, err
 }
 
 // storeLines stores their parts and their segments.
@@ -205,18 +216,27 @@ func (d *drafts) discard() {
 	*d = nil
 }
 
-// takeSnapshot writes the row tables, and lists the lines of the others.
-func takeSnapshot(ctx context.Context, connection *pgx.Conn, rows *drafts, manifest *Manifest) (lines []*line, err error) {
-	err = begin(ctx, connection, manifest)
+// takeSnapshot begins a transaction, and gives the manifest its time, its definitions and its moment.
+func takeSnapshot(ctx context.Context, connection *pgx.Conn, manifest *Manifest) error {
+	err := begin(ctx, connection, manifest)
 	for tries := 1; errors.Is(err, errSetBack) && tries < snapshotTries; tries++ {
 		if _, err = connection.Exec(ctx, "ROLLBACK"); err == nil {
 			err = begin(ctx, connection, manifest)
 		}
 	}
-	if err != nil {
-		return nil, err
+	if err != nil || !manifest.Revised {
+		return err
 	}
-	for _, definition := range manifest.Definitions {
+	var moment []byte
+	if err := connection.QueryRow(ctx, "SELECT shoal.export_moment()").Scan(&moment); err != nil {
+		return err
+	}
+	return json.Unmarshal(moment, &manifest.Moment)
+}
+
+// readTables writes the tables of rows among some definitions, and lists the lines of the others.
+func readTables(ctx context.Context, connection *pgx.Conn, definitions []client.Definition, rows *drafts) (lines []*line, _ error) {
+	for _, definition := range definitions {
 		switch definition.Kind {
 		case client.SeriesTable, client.TextTable, client.FrozenTable:
 			found, err := findLines(ctx, connection, definition.Name)
@@ -312,28 +332,14 @@ func keepCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest,
 func literal(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
 
 func copyRows(ctx context.Context, connection *pgx.Conn, w *partWriter) error {
-	var record []byte
-	rows := 0
-	flush := func() error {
-		err := w.add(record, rows)
-		record, rows = record[:0], 0
-		return err
-	}
+	out := rowWriter{partWriter: w}
+	var row []byte
 	err := client.CopyOut(ctx, connection, "SELECT * FROM "+client.Table(w.Table), func(fields [][]byte) error {
-		before := len(record)
-		record = client.AppendCopyRow(record, fields)
-		if len(record)-before > copyformat.MaxRecordBytes {
-			return fmt.Errorf("with the defaults of its added columns, a row of the table %q takes over %d bytes, which no restore could load; give them smaller values with UPDATE",
-				w.Table, copyformat.MaxRecordBytes)
-		}
-		rows++
-		if rows == rowsPerRecord || len(record) >= bytesPerRecord {
-			return flush()
-		}
-		return nil
+		row = client.AppendCopyRow(row[:0], fields)
+		return out.addRow(row)
 	})
-	if err != nil || rows == 0 {
+	if err != nil {
 		return err
 	}
-	return flush()
+	return out.flush()
 }

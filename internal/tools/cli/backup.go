@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"text/tabwriter"
 	"time"
 
@@ -23,55 +25,122 @@ AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT_URL.`
 
 func newBackupCommand() *cobra.Command {
 	options := &backup.Options{Streams: 2}
-	command := withTransfer(backup.Write, "wrote", options, &cobra.Command{
+	command, flags := withTransfer(backup.Write, "wrote", options, &cobra.Command{
 		Use:   "backup DEST",
 		Short: "Write one consistent snapshot of a live cluster to a folder or a bucket",
 		Long: `Writes the tables, views, settings and users of a live cluster, as of one snapshot that
 holds every write acknowledged before the command began. A further backup to the same
-place stores only what is new.` + destinationHelp,
+place stores only what is new. With --follow it then saves every change until it is stopped.` + destinationHelp,
 		Example: `  shoal backup --cluster ./cluster ./backups
-  shoal backup --cluster ./cluster s3://plant-backups/shoal`,
+  shoal backup --cluster ./cluster s3://plant-backups/shoal --follow`,
 	})
 	command.Flags().BoolVar(&options.TakeOver, "take-over", false, "go on after the backups of a cluster that this one has replaced")
+	follows := command.Flags().Bool("follow", false, "keep running, and save every change, so that a restore can reach any moment")
+	every := command.Flags().Duration("every", time.Hour, "with --follow, how often to take another backup, which bounds what a restore replays")
+	once := command.RunE
+	command.RunE = func(command *cobra.Command, args []string) error {
+		switch {
+		case !*follows && command.Flags().Changed("every"):
+			return errors.New("--every needs --follow")
+		case !*follows:
+			return once(command, args)
+		case *every < time.Second:
+			return errors.New("--every must be at least 1s")
+		}
+		return flags.run(func(command *cobra.Command, target client.Target, args []string) error {
+			return follow(command, backup.Follower{Options: *options, Target: target, Address: args[0], Every: *every})
+		})(command, args)
+	}
 	command.AddCommand(newBackupListCommand(), newBackupVerifyCommand(), newBackupPruneCommand())
 	return command
 }
 
 func newRestoreCommand() *cobra.Command {
 	options := &backup.Options{Streams: 8}
-	command := withTransfer(backup.Restore, "restored", options, &cobra.Command{
+	command, _ := withTransfer(backup.Restore, "restored", options, &cobra.Command{
 		Use:   "restore DEST",
 		Short: "Load a backup into a new cluster, or one of its tables into any",
-		Long: `Loads the newest backup into a cluster of any size that holds no data. Every file is checked
-first, and nothing is written from a backup that is damaged or incomplete.` + destinationHelp,
+		Long: `Loads the newest backup or followed moment into a cluster of any size that holds no data. Every file
+is checked first, and nothing is written from a backup that is damaged or incomplete.` + destinationHelp,
 		Example: `  shoal restore --cluster ./new-cluster ./backups
-  shoal restore --cluster ./cluster ./backups --at 2026-03-01 --table work_orders`,
+  shoal restore --cluster ./cluster ./backups --at 2026-03-01 --table work_orders
+  shoal restore --cluster ./cluster ./backups --at '2026-03-01 14:05:09' --table work_orders --as undo --where "plant = 'p01'"`,
 	})
 	addAtFlag(command, options)
 	command.Flags().BoolVar(&options.SkipVerify, "skip-verify", false, "check history only as it is loaded, which reads it once in place of twice")
 	command.Flags().StringArrayVar(&options.Tables, "table", nil, "restore only this table, which must be absent or empty; may be repeated")
+	command.Flags().Func("as", "restore the data of that table alone, into a new one with this `name`", setText(&options.As))
+	command.Flags().Func("where", "with --as, restore only the rows that pass this SQL `condition`", setText(&options.Where))
 	return command
 }
 
+// setText refuses an empty value, which a shell gives for a variable that is not set.
+func setText(to *string) func(string) error {
+	return func(text string) error {
+		if *to = text; strings.TrimSpace(text) == "" {
+			return errors.New("it is empty")
+		}
+		return nil
+	}
+}
+
+const momentLayout = "2006-01-02T15:04:05.000Z"
+
+// follow tells when the log starts to grow, and why it has stopped.
+func follow(command *cobra.Command, f backup.Follower) error {
+	var mu sync.Mutex
+	var reached time.Time
+	var trouble string
+	f.BackedUp = func(m *backup.Manifest) {
+		mu.Lock()
+		defer mu.Unlock()
+		rows, readings, _ := m.Totals()
+		fmt.Fprintf(command.OutOrStdout(), "wrote %d rows and %d readings as of %s; %s was new\n", rows, readings, m.TakenAt.UTC().Format(momentLayout), humanize.IBytes(uint64(m.Added)))
+	}
+	f.Saved = func(moment time.Time) {
+		mu.Lock()
+		defer mu.Unlock()
+		if reached.IsZero() || trouble != "" {
+			fmt.Fprintf(command.OutOrStdout(), "following from %s\n", moment.UTC().Format(momentLayout))
+		}
+		reached, trouble = moment, ""
+	}
+	f.Troubled = func(err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if err.Error() != trouble {
+			trouble = err.Error()
+			command.PrintErrf("%s: will try again after: %v\n", time.Now().UTC().Format(momentLayout), err)
+		}
+	}
+	err := f.Run(command.Context())
+	if !reached.IsZero() {
+		fmt.Fprintf(command.OutOrStdout(), "followed up to %s\n", reached.UTC().Format(momentLayout))
+	}
+	return err
+}
+
 func addAtFlag(command *cobra.Command, options *backup.Options) {
-	command.Flags().Func("at", "take the newest backup up to this `time` or day, in UTC unless it has an offset", func(text string) (err error) {
-		options.At, err = parseUpTo(text)
+	command.Flags().Func("at", "take the newest backup or followed moment up to this `time` or day, in UTC unless it has an offset", func(text string) (err error) {
+		options.Moment, options.At, err = parseUpTo(text)
 		return err
 	})
 }
 
-// parseUpTo returns the last moment that a text covers.
-func parseUpTo(text string) (time.Time, error) {
+// parseUpTo returns the instant that a text names, and the last that it covers. A day names its end.
+func parseUpTo(text string) (named, last time.Time, _ error) {
 	for layout, length := range map[string]time.Duration{time.DateOnly: 24 * time.Hour, "2006-01-02T15:04": time.Minute, "2006-01-02T15:04:05": time.Second} {
 		for _, zone := range []string{"", "Z07:00", "Z07"} {
 			if at, err := time.Parse(layout+zone, strings.Replace(text, " ", "T", 1)); err == nil && strings.Contains(text, ".") {
-				return at, nil
+				return at, at, nil
+			} else if err == nil && layout == time.DateOnly {
+				return at.Add(length - 1), at.Add(length - 1), nil
 			} else if err == nil {
-				return at.Add(length - 1), nil
+				return at, at.Add(length - 1), nil
 			}
 		}
 	}
-	return time.Time{}, errors.New("write it as 2026-03-01, 2026-03-01T02:00:00Z or '2026-03-01 02:00+01'")
+	return named, last, errors.New("write it as 2026-03-01, 2026-03-01T02:00:00Z or '2026-03-01 02:00+01'")
 }
 
 // withProgress runs a step behind a progress bar.
@@ -87,11 +156,12 @@ func withProgress(name string, options backup.Options, step func(backup.Options)
 
 type transfer func(context.Context, client.Target, string, backup.Options) (*backup.Manifest, error)
 
-func withTransfer(run transfer, verb string, options *backup.Options, command *cobra.Command) *cobra.Command {
+func withTransfer(run transfer, verb string, options *backup.Options, command *cobra.Command) (*cobra.Command, *targetFlags) {
 	command.Args = cobra.ExactArgs(1)
 	command.Flags().IntVar(&options.Streams, "streams", options.Streams, "files that are copied at once")
 	command.Flags().BoolVar(&options.NoUsers, "no-users", false, "leave out users and tokens")
-	command.RunE = addTargetFlags(command).run(func(command *cobra.Command, target client.Target, args []string) error {
+	flags := addTargetFlags(command)
+	command.RunE = flags.run(func(command *cobra.Command, target client.Target, args []string) error {
 		var manifest *backup.Manifest
 		started := time.Now()
 		err := withProgress(args[0], *options, func(options backup.Options) (err error) {
@@ -105,12 +175,19 @@ func withTransfer(run transfer, verb string, options *backup.Options, command *c
 			return err
 		}
 		rows, readings, bytes := manifest.Totals()
+		layout := time.RFC3339
+		if manifest.IsLater {
+			layout = momentLayout
+		}
 		fmt.Fprintf(command.OutOrStdout(), "%s %d rows and %d readings as of %s: %.1f MiB in %v\n", verb, rows, readings,
-			manifest.TakenAt.UTC().Format(time.RFC3339), float64(bytes)/(1<<20), time.Since(started).Round(time.Millisecond))
+			manifest.TakenAt.UTC().Format(layout), float64(bytes)/(1<<20), time.Since(started).Round(time.Millisecond))
+		if gap := options.Lacks(manifest); gap > 0 {
+			command.PrintErrf("that is %v before --at, as no later moment up to then was saved; see shoal backup list\n", gap.Round(time.Second))
+		}
 		printNotes(command, manifest, !options.NoUsers && options.Tables == nil)
 		return err
 	})
-	return command
+	return command, flags
 }
 
 func printNotes(command *cobra.Command, manifest *backup.Manifest, wantsUsers bool) {
@@ -148,15 +225,23 @@ func newBackupListCommand() *cobra.Command {
 		Example: "  shoal backup list ./backups",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			table, heading := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0), "taken at\trows\treadings\tsize\tusers\n"
+			table, heading := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0), "taken at\trows\treadings\tsize\tusers\tfollowed\n"
 			err := backup.List(command.Context(), args[0], backup.Options{}, func(m *backup.Manifest) {
 				rows, readings, bytes := m.Totals()
-				fmt.Fprintf(table, "%s%s\t%d\t%d\t%s\t%t\n", heading, m.TakenAt.UTC().Format("2006-01-02T15:04:05.000000Z"), rows, readings, humanize.IBytes(uint64(bytes)), m.Accounts != "")
+				fmt.Fprintf(table, "%s%s\t%d\t%d\t%s\t%t\t%s\n", heading, m.TakenAt.UTC().Format("2006-01-02T15:04:05.000000Z"), rows, readings, humanize.IBytes(uint64(bytes)), m.Accounts != "", describeFollowed(m))
 				heading = ""
 			})
 			return errors.Join(err, table.Flush())
 		},
 	}
+}
+
+func describeFollowed(m *backup.Manifest) string {
+	var stretches []string
+	for _, s := range m.Followed {
+		stretches = append(stretches, s.First.UTC().Format(momentLayout)+" to "+s.Last.UTC().Format(momentLayout))
+	}
+	return cmp.Or(strings.Join(stretches, ", "), "no")
 }
 
 func newBackupVerifyCommand() *cobra.Command {

@@ -23,8 +23,8 @@ const (
 	CopyTrailer = "\xff\xff"
 )
 
-// postgresEpoch is 2000-01-01 in Unix microseconds.
-const postgresEpoch = 946_684_800_000_000
+// PostgresEpoch is 2000-01-01 in Unix microseconds.
+const PostgresEpoch = 946_684_800_000_000
 
 // Sensor is the plant, line, device and sensor of some readings.
 type Sensor [4]string
@@ -112,7 +112,7 @@ func writeSeries(to io.Writer, series []Series) error {
 		for points := range slices.Chunk(s.Points, perRecord) {
 			row = binary.BigEndian.AppendUint32(row[:names], uint32(numberBytes*len(points)))
 			for _, point := range points {
-				row = binary.BigEndian.AppendUint64(row, uint64(point.Time-postgresEpoch))
+				row = binary.BigEndian.AppendUint64(row, uint64(point.Time-PostgresEpoch))
 			}
 			if s.Texts == nil {
 				row = binary.BigEndian.AppendUint32(row, uint32(numberBytes*len(points)))

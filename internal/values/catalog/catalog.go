@@ -219,6 +219,8 @@ type Settings struct {
 	Timeouts       TimeoutSettings `json:",omitzero"`
 	// Archive is empty, or the address of the last of the catalog's Archives.
 	Archive string `json:",omitzero"`
+	// BackupChanges is the Feed.Backup of every table. It needs cluster version 7.
+	BackupChanges time.Duration `json:",omitzero"`
 	// RepairRate is 0 until it is set.
 	RepairRate int64 `json:",omitzero"`
 	// DatabaseAliases are further names of the database, and Buckets the names that posts may have.

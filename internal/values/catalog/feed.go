@@ -10,24 +10,42 @@ import (
 
 // Feed says that a table's changes are logged. The zero Feed is none. It needs cluster version 7.
 type Feed struct {
-	// Period is for how long a change can be read.
+	// Period is for how long shoal.changes can read a change, and Backup for how long a backup can. Either may be 0.
 	Period time.Duration
+	Backup time.Duration `json:",omitzero"`
 	// Since is when the feed was turned on, in Unix microseconds. It tells the feed's positions from those of an earlier one.
 	Since int64
 }
 
-// IsOn reports whether there is a feed.
-func (f Feed) IsOn() bool { return f.Period != 0 }
+// IsOn reports whether changes are logged.
+func (f Feed) IsOn() bool { return f.Kept() != 0 }
 
-// WithPeriod returns the feed after a change of its period, which is 0 to turn it off.
+// Kept returns for how long the log keeps a change.
+func (f Feed) Kept() time.Duration { return max(f.Period, f.Backup) }
+
+// WithPeriod returns the feed after a change of its Period.
 func (f Feed) WithPeriod(period time.Duration, now int64) Feed {
+	return f.turnedTo(Feed{Period: period, Backup: f.Backup}, now)
+}
+
+func (f Feed) turnedTo(next Feed, now int64) Feed {
 	switch {
-	case period == 0:
-		return Feed{}
-	case !f.IsOn():
-		return Feed{Period: period, Since: now}
+	case !next.IsOn():
+	case f.IsOn():
+		next.Since = f.Since
+	default:
+		next.Since = now
 	}
-	return Feed{Period: period, Since: f.Since}
+	return next
+}
+
+// LogForBackups gives every table the log that the settings ask for.
+func (c *Catalog) LogForBackups(now func() int64) {
+	for _, table := range c.Tables {
+		if table.Feed.Backup != c.Settings.BackupChanges {
+			table.Feed = table.Feed.turnedTo(Feed{Period: table.Feed.Period, Backup: c.Settings.BackupChanges}, now())
+		}
+	}
 }
 
 // FeedExpiry says which of a feed's changes have expired. Stamps tell nothing of wall time, so it marks that now and then.
@@ -91,7 +109,7 @@ func (c *Catalog) AdvanceFeeds(present Mark, safeNow int64) (next map[TableID]Fe
 		if next == nil {
 			next = map[TableID]FeedExpiry{}
 		}
-		advanced, changed := c.FeedExpiries[table.ID].Advanced(table.Feed.Period, present, safeNow)
+		advanced, changed := c.FeedExpiries[table.ID].Advanced(table.Feed.Kept(), present, safeNow)
 		next[table.ID], differs = advanced, differs || changed
 	}
 	for id := range maps.Keys(c.FeedExpiries) {

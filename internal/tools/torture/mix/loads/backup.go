@@ -24,6 +24,16 @@ type backup struct {
 	checks        []func(context.Context, *traffic.Node) error
 }
 
+func beginBackup(r *traffic.Run) backup {
+	b := backup{sent: r.Now()}
+	for _, w := range r.Works {
+		if w.BackingUp != nil {
+			b.checks = append(b.checks, w.BackingUp())
+		}
+	}
+	return b
+}
+
 func newBackup(r *traffic.Run) *traffic.Work { return backups(r, 25*time.Second, false) }
 
 // newIncrements puts all backups in one place. After each it prunes the earlier ones, verifies the place and copies it.
@@ -60,12 +70,7 @@ func backups(r *traffic.Run, pause time.Duration, onePlace bool) *traffic.Work {
 				r.BackingUp.Lock()
 				defer r.BackingUp.Unlock()
 			}
-			b := backup{sent: r.Now()}
-			for _, w := range r.Works {
-				if w.BackingUp != nil {
-					b.checks = append(b.checks, w.BackingUp())
-				}
-			}
+			b := beginBackup(r)
 			b.dir = filepath.Join(r.Dir, fmt.Sprint("torture-backup", b.sent.Milliseconds()))
 			if err := take(ctx, w.AnyNode(), b.dir); err != nil {
 				r.Count("backup failed")
@@ -87,7 +92,12 @@ func backups(r *traffic.Run, pause time.Duration, onePlace bool) *traffic.Work {
 
 // restore loads a backup into a new node, and reads it.
 func restore(ctx context.Context, r *traffic.Run, b backup) error {
-	dir := b.dir + "-restored"
+	return withRestored(ctx, r, []string{b.dir}, func(n *traffic.Node) error { return b.judge(ctx, r, n) })
+}
+
+// withRestored lends a new node, into which a restore with some arguments has been made.
+func withRestored(ctx context.Context, r *traffic.Run, args []string, use func(*traffic.Node) error) error {
+	dir := args[0] + "-restored"
 	defer os.RemoveAll(dir)
 	started, err := runner.Start(ctx, runner.Config{Program: r.Program, Dir: dir, Nodes: 1})
 	if err != nil {
@@ -95,10 +105,15 @@ func restore(ctx context.Context, r *traffic.Run, b backup) error {
 	}
 	c := traffic.Connect(started)
 	defer c.Shut()
-	if err := r.Shoal(ctx, "restore", "--cluster", dir, b.dir); err != nil {
+	if err := r.Shoal(ctx, append([]string{"restore", "--cluster", dir}, args...)...); err != nil {
 		return err
 	}
-	res, err := r.Scoped(ctx, c.Nodes[0].Readers, history.JoinSQL, 0, fleet.Devices)
+	return use(c.Nodes[0])
+}
+
+// judge reads the node that holds the backup.
+func (b backup) judge(ctx context.Context, r *traffic.Run, n *traffic.Node) error {
+	res, err := r.Scoped(ctx, n.Readers, history.JoinSQL, 0, fleet.Devices)
 	if err != nil {
 		return err
 	}
@@ -107,11 +122,11 @@ func restore(ctx context.Context, r *traffic.Run, b backup) error {
 	r.Reads = append(r.Reads, rd)
 	for _, w := range r.Works {
 		if w.Restored != nil {
-			err = errors.Join(err, w.Restored(ctx, c.Nodes[0]))
+			err = errors.Join(err, w.Restored(ctx, n))
 		}
 	}
 	for _, check := range b.checks {
-		err = errors.Join(err, check(ctx, c.Nodes[0]))
+		err = errors.Join(err, check(ctx, n))
 	}
 	r.Count("backup restored")
 	return err

@@ -27,7 +27,7 @@ var Workloads = map[string]func(*traffic.Run) *traffic.Work{
 	"undo": newUndo, "rollups": newRollups, "renames": newRenames, "copies": newCopies, "instants": newInstants, "ingest": newIngest, "cancels": newCancels,
 	"cursors": newCursors, "local": newLocal, "grants": newGrants, "unblocked": newUnblocked,
 	"additions": newAdditions, "unheld": newUnheld, "relayed": newRelayed, "erase": newErase, "mqtt": newMQTT, "cold": newCold,
-	"resends": newResends, "changes": newChanges, "rules": newRules,
+	"resends": newResends, "changes": newChanges, "rules": newRules, "moments": newMoments,
 }
 
 // newHot piles queries on one device or line, and moves on every 15 s. That brings read replicas.

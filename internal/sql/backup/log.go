@@ -1,0 +1,131 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sql/feed"
+	"shoal/internal/storage/export"
+	"shoal/internal/storage/rowtxn"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+)
+
+// Moment returns that of the transaction's snapshot, without its accounts.
+func (s Source) Moment() (export.Moment, error) {
+	snapshot, err := s.Snapshot()
+	if err != nil {
+		return export.Moment{}, err
+	}
+	c, moment := snapshot.Catalog, export.Moment{Cluster: s.Cluster, Stamp: snapshot.Stamp}
+	for _, name := range slices.Sorted(maps.Keys(c.Tables)) {
+		table := c.Tables[name]
+		logged := export.LoggedTable{Name: name, ID: table.ID, Layout: layoutOf(table), From: catalog.NoCutoff}
+		if table.Kind == catalog.SeriesTable || c.Owner(table) != nil {
+			logged.From = snapshot.BackedUpFrom(table.ID)
+		}
+		if f := feed.Of(c, table, nil); table.Feed.Backup != 0 && f.IsStarted(c) {
+			logged.Position = f.Format(feed.PositionOf(snapshot))
+		}
+		moment.Tables = append(moment.Tables, logged)
+	}
+	return moment, nil
+}
+
+// layoutOf leaves out the names of the columns, on which no row depends.
+func layoutOf(table *catalog.Table) string {
+	sum := xxhash.New()
+	for i, c := range table.Columns {
+		if !c.Hidden {
+			fmt.Fprintln(sum, i, uint64(c.Type))
+		}
+	}
+	return fmt.Sprintf("%016x", sum.Sum64())
+}
+
+func logOf(c *catalog.Catalog, name string) (feed.Feed, error) {
+	table := c.Tables[name]
+	if table == nil || table.Feed.Backup == 0 {
+		return feed.Feed{}, sqlstate.Errorf(pgerrcode.UndefinedTable, "no table that keeps its changes for a backup is named %q", name)
+	}
+	return feed.Of(c, table, nil), nil
+}
+
+// StartLog gives a table of a stored catalog a position in later moments.
+func (s Source) StartLog(ctx context.Context, c *catalog.Catalog, table string) error {
+	f, err := logOf(c, table)
+	if err != nil || f.IsStarted(c) {
+		return err
+	}
+	return f.Start(ctx, s.Writer, s.Schema, c)
+}
+
+// Log returns the page of a table's log that follows a position, in the transaction's snapshot. It is empty if the position has ended.
+func (s Source) Log(ctx context.Context, table, position string) ([]byte, error) {
+	snapshot, err := s.Snapshot()
+	if err != nil {
+		return nil, err
+	}
+	f, err := logOf(snapshot.Catalog, table)
+	if err != nil {
+		return nil, err
+	}
+	page, isGood, err := f.Resume(ctx, s.Reader, snapshot, position)
+	if err != nil || !isGood {
+		return nil, err
+	}
+	w := logWriter{table: f.Table, page: export.AppendLogHead(nil, f.Format(page.End), page.End.Stamp < snapshot.Stamp)}
+	for _, c := range page.Changes {
+		if err := cmp.Or(w.add(true, c.Device, c.Old), w.add(false, c.Device, c.New)); err != nil {
+			return nil, err
+		}
+	}
+	return w.page, nil
+}
+
+type logWriter struct {
+	table     *catalog.Table
+	page, row []byte
+}
+
+func (w *logWriter) add(went bool, device keys.Key, stored []byte) error {
+	switch {
+	case len(stored) == 0:
+		return nil
+	case w.table.Kind == catalog.SeriesTable:
+		w.page = export.AppendChange(w.page, went, stored)
+		return nil
+	}
+	return rowtxn.EachRow(device, stored, func(row []types.Value) {
+		w.row = appendCopyRow(w.row[:0], w.table, w.table.Widen(row))
+		w.page = export.AppendChange(w.page, went, w.row)
+	})
+}
+
+// appendCopyRow gives the bytes that a binary COPY of the table has for a row.
+func appendCopyRow(dst []byte, table *catalog.Table, row []types.Value) []byte {
+	start, fields := len(dst), uint16(0)
+	dst = append(dst, 0, 0)
+	for i, c := range table.Columns {
+		if c.Hidden {
+			continue
+		}
+		fields, dst = fields+1, binary.BigEndian.AppendUint32(dst, math.MaxUint32)
+		if at := len(dst); !row[i].IsNull() {
+			dst = types.AppendBinary(dst, c.Type, row[i])
+			binary.BigEndian.PutUint32(dst[at-4:], uint32(len(dst)-at))
+		}
+	}
+	binary.BigEndian.PutUint16(dst[start:], fields)
+	return dst
+}

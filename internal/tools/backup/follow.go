@@ -1,0 +1,233 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"shoal/internal/sql/settings"
+	"shoal/internal/system/objects"
+	"shoal/internal/system/wait"
+	"shoal/internal/tools/client"
+)
+
+const (
+	// keptChanges is for how long a cluster keeps them, unless it has been told. That bounds a follower's absence, after which it copies all again.
+	keptChanges = "1 hour"
+	// A follower looks for a newer backup every lookEvery, and tries again after retryAfter, or for a backup after backupRetryAfter.
+	lookEvery, retryAfter, backupRetryAfter = 5 * time.Second, time.Second, time.Minute
+)
+
+// Follower keeps adding the cluster's changes to the newest backup in a place. All that it needs to go on is in that place.
+type Follower struct {
+	Options
+	Target  client.Target
+	Address string
+	// Every is how long it follows one backup, before it takes the next.
+	Every time.Duration
+	// These may be nil, and may be called at once. BackedUp is told of each backup that it takes, Saved of each moment that a
+	// restore can now reach, and Troubled of each failure that it will try to get over.
+	BackedUp func(*Manifest)
+	Saved    func(time.Time)
+	Troubled func(error)
+
+	store objects.Store
+}
+
+// isFinal reports whether only an operator can end a failure.
+func isFinal(err error) bool {
+	code := client.Code(err)
+	return errors.Is(err, errForeign) || code == pgerrcode.InsufficientPrivilege || pgerrcode.IsInvalidAuthorizationSpecification(code)
+}
+
+// Run returns nil once ctx has ended, having saved the moments that it had.
+func (f *Follower) Run(ctx context.Context) error {
+	err := f.run(ctx)
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (f *Follower) run(ctx context.Context) error {
+	if err := f.start(ctx); err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancelCause(client.Reached(ctx))
+	var all sync.WaitGroup
+	defer all.Wait()
+	defer stop(nil)
+	var current *following
+	var failed time.Time
+	for {
+		base, err := f.newest(ctx, current)
+		if err == nil && (base == nil || current != nil && base == current.base && current.isSpent(f.Every) && time.Since(failed) > backupRetryAfter) {
+			if base, err = f.backUp(ctx); err != nil {
+				failed = time.Now()
+			}
+		}
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case isFinal(err) || err != nil && current == nil:
+			return err
+		case err != nil:
+			f.trouble(err)
+		case current == nil || base != current.base:
+			own, end := context.WithCancel(ctx)
+			// The earlier backup is followed until this one has caught up.
+			next := &following{Follower: f, base: base, end: end, earlier: current}
+			all.Go(func() {
+				if err := next.run(own); err != nil {
+					stop(err)
+				}
+			})
+			current = next
+		}
+		wait.Sleep(ctx, min(lookEvery, f.Every))
+	}
+}
+
+// start makes sure that the place is the cluster's, before it has that log its changes.
+func (f *Follower) start(ctx context.Context) error {
+	dest, err := f.openDestination(ctx, f.Address, false)
+	if err != nil {
+		return err
+	}
+	defer dest.lock.release()
+	f.store = dest.store
+	if err := dest.claim(ctx, f.Target, f.TakeOver); err != nil {
+		return err
+	}
+	return f.Target.Retry(ctx, 0, func(connection *pgx.Conn) error { return startLogs(ctx, connection) })
+}
+
+// startLogs has every table keep its changes.
+func startLogs(ctx context.Context, connection *pgx.Conn) error {
+	if isRevised, err := hasRevisedViews(ctx, connection); err != nil {
+		return err
+	} else if !isRevised {
+		return errors.New("a backup can follow a cluster only after shoal upgrade finalize")
+	}
+	var period string
+	if err := connection.QueryRow(ctx, "SHOW "+settings.BackupChanges).Scan(&period); err != nil {
+		return err
+	}
+	if period == "0" {
+		period = keptChanges
+	}
+	// That also reaches a table which was being made when it was first set.
+	_, err := connection.Exec(ctx, "ALTER SYSTEM SET "+settings.BackupChanges+" = "+literal(period))
+	var definitions []client.Definition
+	if err == nil {
+		definitions, err = client.Definitions(ctx, connection)
+	}
+	for _, d := range definitions {
+		if err == nil && isTable(d) {
+			err = startLog(ctx, connection, d.Name)
+		}
+	}
+	return client.PassingIf(err, pgerrcode.SerializationFailure, pgerrcode.UndefinedTable)
+}
+
+func startLog(ctx context.Context, connection *pgx.Conn, table string) error {
+	_, err := connection.Exec(ctx, "SELECT shoal.start_log($1)", table)
+	return err
+}
+
+// newest returns nil unless the newest backup can be followed.
+func (f *Follower) newest(ctx context.Context, current *following) (*Manifest, error) {
+	names, _, err := listManifests(ctx, f.store)
+	if err != nil || len(names) == 0 || f.TakeOver {
+		return nil, err
+	}
+	name := names[len(names)-1]
+	if current != nil && current.base.name == name {
+		return current.base, nil
+	}
+	base, err := readManifest(ctx, f.store, name)
+	if err != nil {
+		f.trouble(err)
+		return nil, nil
+	}
+	if base.Moment == nil || len(unlogged(base)) > 0 || current != nil && base.Cluster != current.base.Cluster {
+		return nil, nil
+	}
+	return base, nil
+}
+
+func (f *Follower) backUp(ctx context.Context) (*Manifest, error) {
+	manifest, err := Write(ctx, f.Target, f.Address, f.Options)
+	if err != nil {
+		return nil, err
+	}
+	if f.TakeOver {
+		f.TakeOver = false
+	}
+	if f.BackedUp != nil {
+		f.BackedUp(manifest)
+	}
+	return manifest, nil
+}
+
+func (f *Follower) trouble(err error) {
+	if f.Troubled != nil {
+		f.Troubled(err)
+	}
+}
+
+// following is the writing of one backup's log.
+type following struct {
+	*Follower
+	base *Manifest
+	end  context.CancelFunc
+	// earlier is nil once it has been ended.
+	earlier *following
+	// reached is the time of the last moment that was saved, in Unix microseconds. isBroken says that none can follow that.
+	reached  atomic.Int64
+	isBroken atomic.Bool
+}
+
+// isSpent reports whether it is time for another backup.
+func (f *following) isSpent(every time.Duration) bool {
+	return f.isBroken.Load() || time.UnixMicro(f.reached.Load()).Sub(f.base.TakenAt) >= every
+}
+
+// run starts again from the log's files after any failure, and returns only one that is final.
+func (f *following) run(ctx context.Context) error {
+	defer f.endEarlier()
+	for {
+		w := logWriter{Follower: f.Follower, base: f.base, saved: f.saved}
+		err := w.run(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case isFinal(err):
+			return err
+		}
+		if f.trouble(err); errors.Is(err, errDamaged) || errors.Is(err, errWentBack) {
+			f.isBroken.Store(true)
+			return nil
+		}
+		wait.Sleep(ctx, retryAfter)
+	}
+}
+
+func (f *following) saved(moment time.Time) {
+	f.endEarlier()
+	if f.reached.Store(moment.UnixMicro()); f.Saved != nil {
+		f.Saved(moment)
+	}
+}
+
+func (f *following) endEarlier() {
+	if f.earlier != nil {
+		f.earlier.end()
+		f.earlier = nil
+	}
+}

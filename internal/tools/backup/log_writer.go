@@ -1,0 +1,323 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"shoal/internal/storage/export"
+	"shoal/internal/system/objects"
+	"shoal/internal/system/wait"
+	"shoal/internal/tools/client"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/wire"
+)
+
+const (
+	// Moments are momentEvery apart, unless reading one takes over half of that. A file is saved every saveEvery.
+	momentEvery, saveEvery = 100 * time.Millisecond, time.Second
+	// A node that takes snapshotPatience to give a snapshot is left for the next. The cluster refuses sooner.
+	snapshotPatience = 5 * time.Second
+	// lastPatience is how long the last moment may take, once the follower has been stopped.
+	lastPatience = 5 * time.Second
+)
+
+var errWentBack = errors.New("the cluster is behind the changes that were saved, so it needs a new backup")
+
+// logWriter adds moments to a backup's log, until one fails.
+type logWriter struct {
+	*Follower
+	base  *Manifest
+	saved func(moment time.Time)
+
+	// last is the newest moment, which may yet have to be saved.
+	last *Manifest
+	// draft is the next file, and file what its moments so far cover. It may have changes beyond those.
+	draft *partWriter
+	file  logFile
+	began time.Time
+	// isAhead says that it has.
+	isAhead bool
+	// lost is why a draft was not saved. No later one could follow the log's files.
+	lost error
+}
+
+// run takes one more moment once until has ended, so that the log has all that was acknowledged by then.
+func (w *logWriter) run(until context.Context) (err error) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(until))
+	defer cancel()
+	defer context.AfterFunc(until, func() { time.AfterFunc(lastPatience, cancel) })()
+	if err := w.resume(ctx); err != nil {
+		return err
+	}
+	link := client.Link{Target: w.Target}
+	defer link.Close()
+	for {
+		began, isLast := time.Now(), until.Err() != nil
+		err := w.step(ctx, &link)
+		took := time.Since(began)
+		if err != nil || isLast {
+			return cmp.Or(err, w.save(ctx))
+		} else if time.Since(w.began) >= saveEvery {
+			if err := w.save(ctx); err != nil {
+				return err
+			}
+		}
+		wait.Sleep(until, max(momentEvery-time.Since(began), min(took, saveEvery/4)))
+	}
+}
+
+func (w *logWriter) resume(ctx context.Context) error {
+	log, err := openLog(ctx, w.store, w.base)
+	if err != nil {
+		return err
+	}
+	if w.last, _, err = log.lastUpTo(ctx, time.Time{}); err == nil && w.last == nil {
+		w.last = w.base.asFirstMoment()
+	}
+	return err
+}
+
+// asFirstMoment returns a backup's manifest with its Copies.
+func (m *Manifest) asFirstMoment() *Manifest {
+	first := *m
+	first.Copies = map[catalog.TableID]Copy{}
+	for _, table := range m.Moment.Tables {
+		first.Copies[table.ID] = Copy{m.Moment.Stamp, table.From}
+	}
+	return &first
+}
+
+// unlogged returns the names of a moment's tables that no changes can follow.
+func unlogged(m *Manifest) (names []string) {
+	for _, table := range m.Moment.Tables {
+		if table.Position == "" {
+			names = append(names, table.Name)
+		}
+	}
+	return names
+}
+
+// step adds one moment. Only if that needs copies does it take the locks that those do, and then another snapshot.
+func (w *logWriter) step(ctx context.Context, link *client.Link) error {
+	var next *Manifest
+	var uncovered []client.Definition
+	err := link.Retry(ctx, func(connection *pgx.Conn) (err error) {
+		if next, uncovered, err = w.read(ctx, connection, false); err == nil {
+			_, err = connection.Exec(ctx, "ROLLBACK")
+		}
+		if err == nil && uncovered != nil {
+			err = startMissing(ctx, connection, next)
+		}
+		return client.PassingIf(err, sqlstate.SnapshotTooOld)
+	})
+	if err != nil {
+		return err
+	} else if uncovered == nil {
+		return w.add(next, 0)
+	}
+	if err := w.save(ctx); err != nil {
+		return err
+	}
+	// The place has no segments of a table that is new.
+	isKnown := func(d client.Definition) bool {
+		_, known := w.last.Copies[next.table(d.Name).ID]
+		return known && d.Kind != client.RowTable && d.Kind != client.RejectedTable
+	}
+	dest, err := w.openDestination(ctx, w.Address, slices.ContainsFunc(uncovered, isKnown))
+	if err != nil {
+		return err
+	}
+	defer dest.lock.release()
+	if err := dest.claim(ctx, w.Target, false); err != nil {
+		return err
+	}
+	next, err = Options{Streams: w.Streams}.copyTables(ctx, w.Target, dest, func(connection *pgx.Conn) (m *Manifest, _ []client.Definition, err error) {
+		m, uncovered, err = w.read(ctx, connection, true)
+		return m, uncovered, err
+	})
+	if err == nil {
+		err = objects.Sync(w.store, partsDir, segmentsDir)
+	}
+	if err != nil {
+		return err
+	}
+	return dest.lock.whileHeld(ctx, func(ctx context.Context) error {
+		if err := w.add(next, len(uncovered)); err != nil {
+			return err
+		}
+		return w.save(ctx)
+	})
+}
+
+// startMissing starts the logs that a moment lacks.
+func startMissing(ctx context.Context, connection *pgx.Conn, m *Manifest) error {
+	for _, name := range unlogged(m) {
+		if err := startLog(ctx, connection, name); client.Code(err) == pgerrcode.UndefinedTable {
+			return startLogs(ctx, connection)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// table returns one of the moment's.
+func (m *Manifest) table(name string) export.LoggedTable {
+	i, _ := slices.BinarySearchFunc(m.Moment.Tables, name, func(t export.LoggedTable, name string) int { return strings.Compare(t.Name, name) })
+	return m.Moment.Tables[i]
+}
+
+// read takes a snapshot, and drafts the changes that lead to it. It returns the tables that must be copied instead, and stops short
+// if there are any, unless they can be.
+func (w *logWriter) read(ctx context.Context, connection *pgx.Conn, canCopy bool) (next *Manifest, uncovered []client.Definition, err error) {
+	if next, err = w.snapshot(ctx, connection); err != nil {
+		return nil, nil, err
+	}
+	earlier, positions := map[catalog.TableID]export.LoggedTable{}, map[string]string{}
+	for _, table := range w.last.Moment.Tables {
+		earlier[table.ID] = table
+	}
+	for _, table := range next.Moment.Tables {
+		// A longer retention shows readings that the copy lacks.
+		if was := earlier[table.ID]; was.Position != "" && table.Position != "" && was.Layout == table.Layout && table.From >= w.last.Copies[table.ID].From {
+			positions[table.Name] = was.Position
+		}
+	}
+	for _, d := range next.Definitions {
+		if !isTable(d) {
+			continue
+		}
+		table, isCovered := next.table(d.Name), false
+		if position, found := positions[d.Name]; found && (canCopy || len(positions) == len(next.Moment.Tables)) {
+			if isCovered, err = w.readChanges(ctx, connection, next, table, position); err != nil {
+				return nil, nil, err
+			}
+		} else if found {
+			continue
+		}
+		if next.Copies[table.ID] = w.last.Copies[table.ID]; !isCovered {
+			next.Copies[table.ID], uncovered = Copy{next.Moment.Stamp, table.From}, append(uncovered, d)
+		}
+	}
+	return next, uncovered, nil
+}
+
+// snapshot begins a transaction at a stamp above the last moment's.
+func (w *logWriter) snapshot(ctx context.Context, connection *pgx.Conn) (*Manifest, error) {
+	if w.isAhead {
+		if err := w.save(ctx); err != nil {
+			return nil, err
+		}
+	}
+	brief, cancel := context.WithTimeout(ctx, snapshotPatience)
+	defer cancel()
+	for {
+		m := &Manifest{Cluster: w.base.Cluster, Extended: true, Revised: true, Copies: map[catalog.TableID]Copy{}}
+		switch err := takeSnapshot(brief, connection, m); {
+		case err != nil:
+			return nil, err
+		case m.Moment.Cluster != m.Cluster:
+			return nil, fmt.Errorf("the backup that is being followed is %w", errForeign)
+		case m.Moment.Stamp < w.last.Moment.Stamp:
+			return nil, errWentBack
+		case m.Moment.Stamp == w.last.Moment.Stamp:
+			if _, err := connection.Exec(brief, "ROLLBACK"); err != nil {
+				return nil, err
+			}
+		case w.NoUsers:
+			return m, nil
+		case m.Moment.Accounts == w.last.Moment.Accounts && w.last.Accounts != "":
+			// Each export of them is audited.
+			m.Accounts = w.last.Accounts
+			return m, nil
+		default:
+			return m, connection.QueryRow(brief, accountsCall).Scan(&m.Accounts)
+		}
+	}
+}
+
+// readChanges drafts those of a table from a position up to a moment. It reports false if the position has ended.
+func (w *logWriter) readChanges(ctx context.Context, connection *pgx.Conn, m *Manifest, table export.LoggedTable, position string) (isCovered bool, _ error) {
+	for hasMore := true; hasMore; {
+		var page, changes []byte
+		err := connection.QueryRow(ctx, "SELECT shoal.export_log($1, $2)", table.Name, position).Scan(&page)
+		if err != nil || len(page) == 0 {
+			return false, err
+		}
+		if position, hasMore, changes, err = export.ReadLogHead(page); err != nil {
+			return false, err
+		}
+		// One commit's changes may be too many for one record.
+		head := wire.AppendUint(wire.AppendUint([]byte{changesRecord}, table.ID), m.Moment.Stamp)
+		record := slices.Clip(head)
+		err = export.EachChange(changes, func(went bool, change []byte) (err error) {
+			if record = export.AppendChange(record, went, change); len(record) >= bytesPerRecord {
+				err, record = w.write(record), record[:len(head)]
+			}
+			return err
+		})
+		if err == nil && len(record) > len(head) {
+			err = w.write(record)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (w *logWriter) write(record []byte) (err error) {
+	if w.draft == nil {
+		if w.draft, err = createPart(Part{}); err != nil {
+			return err
+		}
+		w.file = logFile{after: w.last.Moment.Stamp}
+	}
+	w.isAhead = true
+	return w.draft.add(record, 0)
+}
+
+// add drafts a moment, once its changes are.
+func (w *logWriter) add(m *Manifest, copies int) error {
+	encoded, err := json.Marshal(m)
+	if err == nil {
+		err = w.write(append([]byte{momentRecord}, encoded...))
+	}
+	if err != nil {
+		return err
+	}
+	if w.file.through == 0 {
+		w.file.First = m.TakenAt
+	}
+	w.file.through, w.file.Last, w.file.copies = m.Moment.Stamp, m.TakenAt, w.file.copies+copies
+	w.last, w.isAhead = m, false
+	return nil
+}
+
+// save stores the draft, if it has any moments, and ends it.
+func (w *logWriter) save(ctx context.Context) error {
+	draft := w.draft
+	if w.draft, w.isAhead, w.began = nil, false, time.Now(); draft == nil {
+		return w.lost
+	}
+	defer draft.file.Close() // Its bytes are no longer needed.
+	if w.lost = cmp.Or(w.lost, draft.finish()); w.lost != nil || w.file.through == 0 {
+		return w.lost
+	}
+	w.file.SHA256 = draft.SHA256
+	if w.lost = w.store.Put(ctx, path.Join(logDir(w.base.name), w.file.name()), draft.file, draft.Bytes); w.lost == nil {
+		w.saved(w.file.Last)
+	}
+	return w.lost
+}

@@ -1,0 +1,140 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"shoal/internal/storage/export"
+	"shoal/internal/tools/client"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
+)
+
+// moment is a backup or, if it has files, a later moment in a backup's log.
+type moment struct {
+	*Manifest
+	log   changeLog
+	files []logFile
+}
+
+// findParts gives a later moment the copy of each table that its changes follow.
+func (m moment) findParts(ctx context.Context) error {
+	if m.files == nil {
+		return nil
+	}
+	parts, names := map[catalog.TableID][]Part{}, map[catalog.TableID]string{}
+	for _, table := range m.Moment.Tables {
+		names[table.ID] = table.Name
+	}
+	take := func(from *Manifest) {
+		for _, table := range from.Moment.Tables {
+			if m.Copies[table.ID].Stamp == from.Moment.Stamp && from.Copies[table.ID] == m.Copies[table.ID] {
+				parts[table.ID] = nil
+			}
+		}
+		for _, part := range from.Parts {
+			if id := from.table(part.Table).ID; m.Copies[id].Stamp == from.Moment.Stamp {
+				part.Table = names[id]
+				parts[id] = append(parts[id], part)
+			}
+		}
+	}
+	take(m.log.base.asFirstMoment())
+	if err := m.log.eachCopying(ctx, m.files, take); err != nil {
+		return err
+	}
+	m.Parts = nil
+	for _, table := range m.Moment.Tables {
+		own, found := parts[table.ID]
+		if !found {
+			return m.log.base.damaged(fmt.Errorf("its changes lack a copy of the table %q", table.Name))
+		}
+		m.Parts = append(m.Parts, own...)
+	}
+	return nil
+}
+
+// replayer gathers one table's changes, and then applies them to its parts.
+type replayer interface {
+	add(went bool, change []byte) error
+	apply(ctx context.Context, store *staging, parts []Part) ([]Part, error)
+}
+
+// replay brings the parts up to the moment, of those tables that the manifest still wants.
+func (m moment) replay(ctx context.Context, store *staging, streams int) error {
+	if m.files == nil {
+		return nil
+	}
+	file, err := createTemporary()
+	if err != nil {
+		return err
+	}
+	defer file.Close() // Its bytes are no longer needed.
+	spill := &spool{File: file}
+	sorter, replayers := &sorter{spool: spill}, map[catalog.TableID]replayer{}
+	for _, d := range m.Definitions {
+		if !isTable(d) || m.only != "" && d.Name != m.only {
+			continue
+		}
+		table := m.table(d.Name)
+		if d.Kind == client.RowTable || d.Kind == client.RejectedTable {
+			replayers[table.ID] = &rowChanges{table: table, hasRisen: table.From > m.Copies[table.ID].From, spool: spill}
+		} else {
+			replayers[table.ID] = sorter.newTable(table, d.Kind == client.TextTable, table.From > m.Copies[table.ID].From)
+		}
+	}
+	err = m.eachFile(ctx, streams, func(f logFile, file io.Reader) error {
+		return f.eachMoment(file, func(id catalog.TableID, stamp topology.Stamp, changes []byte) error {
+			if replayers[id] == nil || stamp <= m.Copies[id].Stamp || stamp > min(f.through, m.Moment.Stamp) {
+				return nil
+			}
+			return export.EachChange(changes, replayers[id].add)
+		}, func([]byte) error { return ctx.Err() })
+	})
+	if err != nil {
+		return err
+	}
+	byTable := map[string][]Part{}
+	for _, part := range m.Parts {
+		byTable[part.Table] = append(byTable[part.Table], part)
+	}
+	m.Parts = nil
+	for _, table := range m.Moment.Tables {
+		if r := replayers[table.ID]; r != nil {
+			parts, err := r.apply(ctx, store, byTable[table.Name])
+			if err != nil {
+				return fmt.Errorf("replaying the changes of the table %q: %w", table.Name, err)
+			}
+			m.Parts = append(m.Parts, parts...)
+		}
+	}
+	return nil
+}
+
+// eachFile visits the moment's in order. It fetches several at a time.
+func (m moment) eachFile(ctx context.Context, streams int, visit func(logFile, io.Reader) error) error {
+	const filesPerStream = 8
+	file, err := createTemporary()
+	if err != nil {
+		return err
+	}
+	for files := range slices.Chunk(m.files, filesPerStream*max(1, streams)) {
+		offsets := make([]int64, len(files)+1)
+		for i, f := range files {
+			offsets[i+1] = offsets[i] + f.Bytes
+		}
+		err = Options{Streams: streams}.each(ctx, len(files), func(ctx context.Context, i int) error {
+			return files[i].fetch(ctx, m.log.store, io.NewOffsetWriter(file, offsets[i]))
+		})
+		for i := 0; i < len(files) && err == nil; i++ {
+			err = visit(files[i], io.NewSectionReader(file, offsets[i], files[i].Bytes))
+		}
+		if err != nil {
+			break
+		}
+	}
+	return errors.Join(err, file.Close())
+}
