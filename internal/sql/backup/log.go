@@ -30,11 +30,11 @@ func (s Source) Moment() (export.Moment, error) {
 	c, moment := snapshot.Catalog, export.Moment{Cluster: s.Cluster, Stamp: snapshot.Stamp}
 	for _, name := range slices.Sorted(maps.Keys(c.Tables)) {
 		table := c.Tables[name]
-		logged := export.LoggedTable{Name: name, ID: table.ID, Layout: layoutOf(table), From: catalog.NoCutoff}
+		logged := export.LoggedTable{Name: name, ID: table.ID, Layout: layoutOf(table), From: catalog.NoCutoff, Closed: slices.Contains(c.Restoring, table.ID)}
 		if table.Kind == catalog.SeriesTable || c.Owner(table) != nil {
 			logged.From = snapshot.BackedUpFrom(table.ID)
 		}
-		if f := feed.Of(c, table, nil); table.Feed.Backup != 0 && f.IsStarted(c) {
+		if f := feed.Of(c, table, nil); table.Feed.Backup != 0 && f.IsStarted(c) && !logged.Closed {
 			logged.Position = f.Format(feed.PositionOf(snapshot))
 		}
 		moment.Tables = append(moment.Tables, logged)
@@ -86,7 +86,7 @@ func (s Source) Log(ctx context.Context, table, position string) ([]byte, error)
 	}
 	w := logWriter{table: f.Table, page: export.AppendLogHead(nil, f.Format(page.End), page.End.Stamp < snapshot.Stamp)}
 	for _, c := range page.Changes {
-		if err := cmp.Or(w.add(true, c.Device, c.Old), w.add(false, c.Device, c.New)); err != nil {
+		if err := cmp.Or(w.add(c.Device, export.Change{Stamp: c.Stamp, Went: true, Data: c.Old}), w.add(c.Device, export.Change{Stamp: c.Stamp, Data: c.New})); err != nil {
 			return nil, err
 		}
 	}
@@ -98,17 +98,18 @@ type logWriter struct {
 	page, row []byte
 }
 
-func (w *logWriter) add(went bool, device keys.Key, stored []byte) error {
+// add takes a change as it is stored.
+func (w *logWriter) add(device keys.Key, c export.Change) error {
 	switch {
-	case len(stored) == 0:
+	case len(c.Data) == 0:
 		return nil
 	case w.table.Kind == catalog.SeriesTable:
-		w.page = export.AppendChange(w.page, went, stored)
+		w.page = c.Append(w.page)
 		return nil
 	}
-	return rowtxn.EachRow(device, stored, func(row []types.Value) {
+	return rowtxn.EachRow(device, c.Data, func(row []types.Value) {
 		w.row = appendCopyRow(w.row[:0], w.table, w.table.Widen(row))
-		w.page = export.AppendChange(w.page, went, w.row)
+		w.page = export.Change{Stamp: c.Stamp, Went: c.Went, Data: w.row}.Append(w.page)
 	})
 }
 

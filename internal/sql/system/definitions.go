@@ -35,7 +35,7 @@ func definitions() *View {
 		}
 		hidden := func(id catalog.TableID) int64 { return s.Catalog().Retention(id).Freed }
 		if snapshot, err := s.Backup().Snapshot(); err == nil {
-			if err := checkWhole(snapshot.Catalog); err != nil {
+			if err := checkWhole(snapshot.Catalog, s.Restore().Joined()); err != nil {
 				return nil, err
 			}
 			hidden = snapshot.Cutoff
@@ -51,13 +51,13 @@ func definitions() *View {
 	return view
 }
 
-// checkWhole fails if a snapshot with some catalog may have only a part of a commit or of a restore.
-func checkWhole(c *catalog.Catalog) error {
+// checkWhole fails if a snapshot with some catalog may have only a part of a commit or, unless the reader allows for that, of a restore.
+func checkWhole(c *catalog.Catalog, knowsRestores bool) error {
 	if isWithinCommit(c) {
 		return sqlstate.Errorf(sqlstate.Unavailable, "the snapshot may have the rows of a commit whose definitions are still to come; try again")
 	}
 	for _, id := range c.Restoring {
-		if table := c.TableByID(id); table != nil {
+		if table := c.TableByID(id); table != nil && !knowsRestores {
 			return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "no backup can be taken until the restore of table %q has ended; if that has stopped, drop or truncate the table", table.Name)
 		}
 	}

@@ -23,21 +23,29 @@ type LoggedTable struct {
 	Layout string `json:"layout"`
 	// Position is empty unless all later changes are logged.
 	Position string `json:"position,omitempty"`
+	// Closed says that the table is being restored. It then has no position.
+	Closed bool `json:"closed,omitempty"`
 	// From is the time of the oldest reading that counts, or of the arrival of the oldest rejected one.
 	From int64 `json:"from"`
 }
 
 // A page of a log is the position that follows it, whether the snapshot has more, and then its changes.
-// A change is a pack of readings, or one row in the binary format of COPY.
+
+// Change is what came or went at a stamp: a pack of readings, or one row in the binary format of COPY.
+type Change struct {
+	Stamp topology.Stamp
+	Went  bool
+	Data  []byte
+}
 
 // AppendLogHead starts a page.
 func AppendLogHead(dst []byte, next string, hasMore bool) []byte {
 	return wire.AppendBool(wire.AppendBytes(dst, next), hasMore)
 }
 
-// AppendChange adds to a page something that came, or went.
-func AppendChange(dst []byte, went bool, change []byte) []byte {
-	return wire.AppendBytes(wire.AppendBool(dst, went), change)
+// Append adds the change to a page.
+func (c Change) Append(dst []byte) []byte {
+	return wire.AppendBytes(wire.AppendBool(wire.AppendUint(dst, c.Stamp), c.Went), c.Data)
 }
 
 // ReadLogHead undoes AppendLogHead.
@@ -46,15 +54,15 @@ func ReadLogHead(page []byte) (next string, hasMore bool, changes []byte, _ erro
 	return in.Text(), in.Bool(), in.Take(in.Len()), in.Err()
 }
 
-// EachChange undoes AppendChange.
-func EachChange(changes []byte, visit func(went bool, change []byte) error) error {
+// EachChange undoes Change.Append.
+func EachChange(changes []byte, visit func(Change) error) error {
 	in := wire.NewReader(changes)
 	for in.Len() > 0 {
-		went, change := in.Bool(), in.Bytes()
+		c := Change{topology.Stamp(in.Uint()), in.Bool(), in.Bytes()}
 		if in.Err() != nil {
 			break
 		}
-		if err := visit(went, change); err != nil {
+		if err := visit(c); err != nil {
 			return err
 		}
 	}

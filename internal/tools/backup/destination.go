@@ -143,7 +143,10 @@ func List(ctx context.Context, address string, options Options, visit func(*Mani
 		manifest, err := readManifest(ctx, store, name)
 		if failures = errors.Join(failures, err); err == nil {
 			log, err := openLog(ctx, store, manifest)
-			manifest.Followed, failures = log.stretches(), errors.Join(failures, err)
+			if err == nil {
+				manifest.Followed, err = log.stretches(ctx)
+			}
+			failures = errors.Join(failures, err)
 			visit(manifest)
 		}
 	}

@@ -201,8 +201,14 @@ func (f *following) isSpent(every time.Duration) bool {
 // run starts again from the log's files after any failure, and returns only one that is final.
 func (f *following) run(ctx context.Context) error {
 	defer f.endEarlier()
+	moments := &sampler{cluster: f.base.Cluster, noUsers: f.NoUsers}
+	sampling, stop := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { moments.run(sampling, f.Target) })
 	for {
-		w := logWriter{Follower: f.Follower, base: f.base, saved: f.saved}
+		w := logWriter{Follower: f.Follower, base: f.base, saved: f.saved, sampler: moments}
 		err := w.run(ctx)
 		switch {
 		case ctx.Err() != nil:

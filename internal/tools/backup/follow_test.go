@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -27,6 +28,9 @@ type follower struct {
 	target  client.Target
 	dir     string
 	saved   atomic.Pointer[time.Time]
+	// saving holds up the follower after its next save, and waiting counts those that it does.
+	saving  sync.Mutex
+	waiting atomic.Int32
 	ended   chan error
 	stop    func()
 }
@@ -41,7 +45,7 @@ func follow(t *testing.T, cluster *nodetest.Cluster, dir string, nodes int) *fol
 	var running sync.WaitGroup
 	running.Go(func() {
 		f.ended <- (&backup.Follower{Target: f.target, Address: dir, Every: time.Hour,
-			Saved: func(at time.Time) { f.saved.Store(&at) }, Troubled: func(err error) { t.Log(err) }}).Run(ctx)
+			Saved: f.noteSaved, Troubled: func(err error) { t.Log(err) }}).Run(ctx)
 	})
 	f.stop = func() {
 		cancel()
@@ -50,6 +54,15 @@ func follow(t *testing.T, cluster *nodetest.Cluster, dir string, nodes int) *fol
 	t.Cleanup(f.stop)
 	f.mark()
 	return f
+}
+
+func (f *follower) noteSaved(at time.Time) {
+	if !f.saving.TryLock() {
+		f.waiting.Add(1)
+		f.saving.Lock()
+	}
+	defer f.saving.Unlock()
+	f.saved.Store(&at)
 }
 
 // mark returns a moment that has been saved, and has all that was written before the call.
@@ -289,4 +302,46 @@ func TestFollowingIsRefusedForAnotherClustersPlaceAndBeforeAnUpgradeIsFinal(t *t
 	if got := valueOf(t, other.Connect(0), "SELECT current_setting('shoal.backup_changes')"); got != "0" {
 		t.Errorf("the refused cluster keeps its changes for %s", got)
 	}
+}
+
+func TestMomentsGoOnWhileATableIsBeingRestored(t *testing.T) {
+	t.Parallel()
+	source := nodetest.Start(t, 1)
+	c, f := source.Connect(0), follow(t, source, t.TempDir(), 1)
+	mustRun(t, c, "BEGIN; CREATE TABLE closed (a int); SELECT shoal.begin_restore('closed'); COMMIT", "INSERT INTO equipment (plant, line, device) VALUES ('a', 'l', 'd')")
+	at, to := f.mark(), nodetest.Start(t, 1)
+	if _, err := backup.Restore(t.Context(), client.Target{to.SQLURL(0)}, f.dir, backup.Options{At: at}); !strings.Contains(fmt.Sprint(err), `["closed"], which were being restored`) {
+		t.Error(err)
+	}
+	expectSame(t, c, to.Connect(0), "TABLE equipment")
+}
+
+// The follower is held up in a save, so the changes that it reads next span many moments.
+func TestMomentsAreTakenWhileTheFollowerIsBehind(t *testing.T) {
+	t.Parallel()
+	source := nodetest.Start(t, 1)
+	c, f := source.Connect(0), follow(t, source, t.TempDir(), 1)
+	f.saving.Lock()
+	release := sync.OnceFunc(f.saving.Unlock)
+	defer release()
+	source.Eventually(func(context.Context) error {
+		if f.waiting.Load() == 0 {
+			return errors.New("the follower has yet to save")
+		}
+		return nil
+	})
+	const moments = "(SELECT sum(calls) FROM pg_stat_statements WHERE query LIKE 'SELECT shoal.export_moment%')"
+	mustRun(t, c, fmt.Sprintf(addReadings, "readings", "n", 1, 10), "INSERT INTO equipment (plant, line, device) VALUES ('a', 'l', 'd')")
+	source.Await(0, "true", fmt.Sprintf("SELECT (%s >= %s + 3)::text", moments, valueOf(t, c, "SELECT "+moments)))
+	var at time.Time
+	if err := c.QueryRow(t.Context(), "SELECT now()").Scan(&at); err != nil {
+		t.Fatal(err)
+	}
+	queries := []string{"TABLE readings", "TABLE equipment"}
+	want := answers(t, c, queries)
+	mustRun(t, c, "DELETE FROM readings", "DELETE FROM equipment")
+	release()
+	f.mark()
+	_, restored := restoreAt(t, f.dir, at)
+	expectAnswers(t, restored, queries, want)
 }

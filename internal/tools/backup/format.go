@@ -65,6 +65,8 @@ type Manifest struct {
 	Copies map[catalog.TableID]Copy `json:"copies,omitempty"`
 	// IsLater, after a restore, says that it is such a moment.
 	IsLater bool `json:"-"`
+	// Emptied, after a restore, has the tables that were themselves being restored at that moment.
+	Emptied []string `json:"-"`
 	// Followed, in a list, has the stretches of time in which the backup has later moments.
 	Followed []Stretch `json:"-"`
 	// Added, after a backup, is how many bytes its destination did not have yet.

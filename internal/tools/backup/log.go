@@ -40,20 +40,22 @@ type logFile struct {
 	Stretch
 	// copies counts the tables that its moments have parts for.
 	copies int
+	// gaps counts the pauses between them that are over LongestPause.
+	gaps int
 }
 
 // Stretch is the times of a first moment and a last.
 type Stretch struct{ First, Last time.Time }
 
-const logNameLayout = "%016x-%016x-%d-%d-%d-%64s"
+const logNameLayout = "%016x-%016x-%d-%d-%d-%d-%64s"
 
 func (f logFile) name() string {
-	return fmt.Sprintf(logNameLayout, uint64(f.through), uint64(f.after), f.First.UnixMicro(), f.Last.UnixMicro(), f.copies, f.SHA256)
+	return fmt.Sprintf(logNameLayout, uint64(f.through), uint64(f.after), f.First.UnixMicro(), f.Last.UnixMicro(), f.copies, f.gaps, f.SHA256)
 }
 
 func parseLogFile(info objects.Info) (f logFile, isOne bool) {
 	var first, last int64
-	_, err := fmt.Sscanf(path.Base(info.Name), logNameLayout, &f.through, &f.after, &first, &last, &f.copies, &f.SHA256)
+	_, err := fmt.Sscanf(path.Base(info.Name), logNameLayout, &f.through, &f.after, &first, &last, &f.copies, &f.gaps, &f.SHA256)
 	f.File, f.Bytes, f.Stretch = info.Name, info.Bytes, Stretch{time.UnixMicro(first), time.UnixMicro(last)}
 	return f, err == nil && f.after < f.through
 }
@@ -215,13 +217,26 @@ func (m *Manifest) addLog(ctx context.Context, store objects.Store) error {
 // LongestPause is how far apart two moments can be, and still count as covering the time between them.
 const LongestPause = 2 * time.Second
 
-func (l changeLog) stretches() (all []Stretch) {
-	for _, f := range l.files {
-		if n := len(all); n > 0 && f.First.Sub(all[n-1].Last) <= LongestPause {
-			all[n-1].Last = f.Last
+func (l changeLog) stretches(ctx context.Context) (all []Stretch, _ error) {
+	add := func(s Stretch) {
+		if n := len(all); n > 0 && s.First.Sub(all[n-1].Last) <= LongestPause {
+			all[n-1].Last = s.Last
 		} else {
-			all = append(all, f.Stretch)
+			all = append(all, s)
 		}
 	}
-	return all
+	for _, f := range l.files {
+		if f.gaps == 0 {
+			add(f.Stretch)
+			continue
+		}
+		moments, err := f.moments(ctx, l.store)
+		if err != nil {
+			return all, err
+		}
+		for _, m := range moments {
+			add(Stretch{m.TakenAt, m.TakenAt})
+		}
+	}
+	return all, nil
 }

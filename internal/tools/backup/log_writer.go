@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -24,10 +23,9 @@ import (
 )
 
 const (
-	// Moments are momentEvery apart, unless reading one takes over half of that. A file is saved every saveEvery.
-	momentEvery, saveEvery = 100 * time.Millisecond, time.Second
-	// A node that takes snapshotPatience to give a snapshot is left for the next. The cluster refuses sooner.
-	snapshotPatience = 5 * time.Second
+	// The changes are read every readEvery, unless that takes over half as long, and a file is saved every saveEvery.
+	// A table that is dropped or truncated takes its last changes with it, and so the moments since that read.
+	readEvery, saveEvery = 250 * time.Millisecond, time.Second
 	// lastPatience is how long the last moment may take, once the follower has been stopped.
 	lastPatience = 5 * time.Second
 )
@@ -37,8 +35,9 @@ var errWentBack = errors.New("the cluster is behind the changes that were saved,
 // logWriter adds moments to a backup's log, until one fails.
 type logWriter struct {
 	*Follower
-	base  *Manifest
-	saved func(moment time.Time)
+	base    *Manifest
+	saved   func(moment time.Time)
+	sampler *sampler
 
 	// last is the newest moment, which may yet have to be saved.
 	last *Manifest
@@ -73,7 +72,7 @@ func (w *logWriter) run(until context.Context) (err error) {
 				return err
 			}
 		}
-		wait.Sleep(until, max(momentEvery-time.Since(began), min(took, saveEvery/4)))
+		wait.Sleep(until, max(readEvery-time.Since(began), min(took, readEvery)))
 	}
 }
 
@@ -101,14 +100,14 @@ func (m *Manifest) asFirstMoment() *Manifest {
 // unlogged returns the names of a moment's tables that no changes can follow.
 func unlogged(m *Manifest) (names []string) {
 	for _, table := range m.Moment.Tables {
-		if table.Position == "" {
+		if table.Position == "" && !table.Closed {
 			names = append(names, table.Name)
 		}
 	}
 	return names
 }
 
-// step adds one moment. Only if that needs copies does it take the locks that those do, and then another snapshot.
+// step adds a moment, and those that were sampled before it. Only if it needs copies does it take the locks that those do, and then another snapshot.
 func (w *logWriter) step(ctx context.Context, link *client.Link) error {
 	var next *Manifest
 	var uncovered []client.Definition
@@ -184,33 +183,43 @@ func (w *logWriter) read(ctx context.Context, connection *pgx.Conn, canCopy bool
 	if next, err = w.snapshot(ctx, connection); err != nil {
 		return nil, nil, err
 	}
-	earlier, positions := map[catalog.TableID]export.LoggedTable{}, map[string]string{}
-	for _, table := range w.last.Moment.Tables {
-		earlier[table.ID] = table
-	}
-	for _, table := range next.Moment.Tables {
-		// A longer retention shows readings that the copy lacks.
-		if was := earlier[table.ID]; was.Position != "" && table.Position != "" && was.Layout == table.Layout && table.From >= w.last.Copies[table.ID].From {
-			positions[table.Name] = was.Position
-		}
-	}
+	positions, isWhole := w.positionsFor(next)
 	for _, d := range next.Definitions {
 		if !isTable(d) {
 			continue
 		}
-		table, isCovered := next.table(d.Name), false
-		if position, found := positions[d.Name]; found && (canCopy || len(positions) == len(next.Moment.Tables)) {
+		table := next.table(d.Name)
+		position, isCovered := positions[table.ID]
+		if isCovered && (isWhole || canCopy) {
 			if isCovered, err = w.readChanges(ctx, connection, next, table, position); err != nil {
 				return nil, nil, err
 			}
-		} else if found {
-			continue
 		}
-		if next.Copies[table.ID] = w.last.Copies[table.ID]; !isCovered {
+		if isCovered {
+			next.Copies[table.ID] = w.last.Copies[table.ID]
+		} else if !table.Closed {
 			next.Copies[table.ID], uncovered = Copy{next.Moment.Stamp, table.From}, append(uncovered, d)
 		}
 	}
 	return next, uncovered, nil
+}
+
+// positionsFor returns those from which changes can lead from the last moment to the tables of another, and whether that is all that it needs.
+func (w *logWriter) positionsFor(next *Manifest) (positions map[catalog.TableID]string, isWhole bool) {
+	earlier := map[catalog.TableID]export.LoggedTable{}
+	for _, table := range w.last.Moment.Tables {
+		earlier[table.ID] = table
+	}
+	positions, isWhole = map[catalog.TableID]string{}, true
+	for _, table := range next.Moment.Tables {
+		// A longer retention shows readings that the copy lacks.
+		if was := earlier[table.ID]; was.Position != "" && table.Position != "" && was.Layout == table.Layout && table.From >= w.last.Copies[table.ID].From {
+			positions[table.ID] = was.Position
+		} else if !table.Closed {
+			isWhole = false
+		}
+	}
+	return positions, isWhole
 }
 
 // snapshot begins a transaction at a stamp above the last moment's.
@@ -220,29 +229,18 @@ func (w *logWriter) snapshot(ctx context.Context, connection *pgx.Conn) (*Manife
 			return nil, err
 		}
 	}
-	brief, cancel := context.WithTimeout(ctx, snapshotPatience)
-	defer cancel()
 	for {
-		m := &Manifest{Cluster: w.base.Cluster, Extended: true, Revised: true, Copies: map[catalog.TableID]Copy{}}
-		switch err := takeSnapshot(brief, connection, m); {
+		switch m, err := w.sampler.take(ctx, connection); {
 		case err != nil:
 			return nil, err
-		case m.Moment.Cluster != m.Cluster:
-			return nil, fmt.Errorf("the backup that is being followed is %w", errForeign)
 		case m.Moment.Stamp < w.last.Moment.Stamp:
 			return nil, errWentBack
-		case m.Moment.Stamp == w.last.Moment.Stamp:
-			if _, err := connection.Exec(brief, "ROLLBACK"); err != nil {
-				return nil, err
-			}
-		case w.NoUsers:
+		case m.Moment.Stamp > w.last.Moment.Stamp:
+			m.Copies = map[catalog.TableID]Copy{}
 			return m, nil
-		case m.Moment.Accounts == w.last.Moment.Accounts && w.last.Accounts != "":
-			// Each export of them is audited.
-			m.Accounts = w.last.Accounts
-			return m, nil
-		default:
-			return m, connection.QueryRow(brief, accountsCall).Scan(&m.Accounts)
+		}
+		if _, err := connection.Exec(ctx, "ROLLBACK"); err != nil {
+			return nil, err
 		}
 	}
 }
@@ -261,8 +259,8 @@ func (w *logWriter) readChanges(ctx context.Context, connection *pgx.Conn, m *Ma
 		// One commit's changes may be too many for one record.
 		head := wire.AppendUint(wire.AppendUint([]byte{changesRecord}, table.ID), m.Moment.Stamp)
 		record := slices.Clip(head)
-		err = export.EachChange(changes, func(went bool, change []byte) (err error) {
-			if record = export.AppendChange(record, went, change); len(record) >= bytesPerRecord {
+		err = export.EachChange(changes, func(c export.Change) (err error) {
+			if record = c.Append(record); len(record) >= bytesPerRecord {
 				err, record = w.write(record), record[:len(head)]
 			}
 			return err
@@ -288,21 +286,41 @@ func (w *logWriter) write(record []byte) (err error) {
 	return w.draft.add(record, 0)
 }
 
-// add drafts a moment, once its changes are.
-func (w *logWriter) add(m *Manifest, copies int) error {
+// add drafts the next moment once its changes are, and before it the sampled ones that need no others.
+func (w *logWriter) add(next *Manifest, copies int) error {
+	for _, m := range w.sampler.before(next.Moment.Stamp) {
+		positions, isWhole := w.positionsFor(m)
+		m.Copies = map[catalog.TableID]Copy{}
+		for id := range positions {
+			m.Copies[id] = w.last.Copies[id]
+			isWhole = isWhole && next.Copies[id] == m.Copies[id]
+		}
+		if isWhole && m.Moment.Stamp > w.last.Moment.Stamp {
+			if err := w.writeMoment(m); err != nil {
+				return err
+			}
+		}
+	}
+	if err := w.writeMoment(next); err != nil {
+		return err
+	}
+	w.file.through, w.file.copies = next.Moment.Stamp, w.file.copies+copies
+	w.last, w.isAhead = next, false
+	return nil
+}
+
+func (w *logWriter) writeMoment(m *Manifest) error {
 	encoded, err := json.Marshal(m)
 	if err == nil {
 		err = w.write(append([]byte{momentRecord}, encoded...))
 	}
-	if err != nil {
-		return err
-	}
-	if w.file.through == 0 {
+	if w.file.First.IsZero() {
 		w.file.First = m.TakenAt
+	} else if m.TakenAt.Sub(w.file.Last) > LongestPause {
+		w.file.gaps++
 	}
-	w.file.through, w.file.Last, w.file.copies = m.Moment.Stamp, m.TakenAt, w.file.copies+copies
-	w.last, w.isAhead = m, false
-	return nil
+	w.file.Last, w.lost = m.TakenAt, cmp.Or(w.lost, err)
+	return w.lost
 }
 
 // save stores the draft, if it has any moments, and ends it.

@@ -49,7 +49,7 @@ func (m moment) findParts(ctx context.Context) error {
 	m.Parts = nil
 	for _, table := range m.Moment.Tables {
 		own, found := parts[table.ID]
-		if !found {
+		if !found && !table.Closed {
 			return m.log.base.damaged(fmt.Errorf("its changes lack a copy of the table %q", table.Name))
 		}
 		m.Parts = append(m.Parts, own...)
@@ -80,7 +80,9 @@ func (m moment) replay(ctx context.Context, store *staging, streams int) error {
 			continue
 		}
 		table := m.table(d.Name)
-		if d.Kind == client.RowTable || d.Kind == client.RejectedTable {
+		if table.Closed {
+			m.Emptied = append(m.Emptied, d.Name)
+		} else if d.Kind == client.RowTable || d.Kind == client.RejectedTable {
 			replayers[table.ID] = &rowChanges{table: table, hasRisen: table.From > m.Copies[table.ID].From, spool: spill}
 		} else {
 			replayers[table.ID] = sorter.newTable(table, d.Kind == client.TextTable, table.From > m.Copies[table.ID].From)
@@ -88,10 +90,15 @@ func (m moment) replay(ctx context.Context, store *staging, streams int) error {
 	}
 	err = m.eachFile(ctx, streams, func(f logFile, file io.Reader) error {
 		return f.eachMoment(file, func(id catalog.TableID, stamp topology.Stamp, changes []byte) error {
-			if replayers[id] == nil || stamp <= m.Copies[id].Stamp || stamp > min(f.through, m.Moment.Stamp) {
+			if replayers[id] == nil || stamp <= m.Copies[id].Stamp || stamp > f.through {
 				return nil
 			}
-			return export.EachChange(changes, replayers[id].add)
+			return export.EachChange(changes, func(c export.Change) error {
+				if c.Stamp > m.Moment.Stamp {
+					return nil
+				}
+				return replayers[id].add(c.Went, c.Data)
+			})
 		}, func([]byte) error { return ctx.Err() })
 	})
 	if err != nil {

@@ -38,6 +38,9 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 		return nil, err
 	}
 	ctx, omitted := client.Reached(ctx), append(schema.omitted, dropShadowed(manifest)...)
+	if manifest.Emptied != nil {
+		omitted = append(omitted, fmt.Errorf("the data of the tables %q, which were being restored at that moment", manifest.Emptied))
+	}
 	if err = options.loadParts(ctx, target, store, manifest, schema.closed); err == nil {
 		err = checkCounts(ctx, target, manifest, schema.closed, options.Streams)
 	}

@@ -149,7 +149,7 @@ func appendPacks(dst []byte, packer *changelog.Packer, went bool, readings []exp
 			packer.AddText(nil, nil, r.Time, texts[int(r.Value)])
 		}
 		if packer.IsFull() || i == len(readings)-1 {
-			dst = export.AppendChange(dst, went, packer.Finish())
+			dst = export.Change{Went: went, Data: packer.Finish()}.Append(dst)
 		}
 	}
 	return dst
@@ -210,10 +210,10 @@ func (all runs) take(device keys.Key, name string) (c *export.Changes, _ error) 
 		} else if c == nil {
 			c = new(export.Changes)
 		}
-		err := export.EachChange(r.changes, func(went bool, pack []byte) error {
-			return changelog.Unpack(pack, func(_ []string, readings *changelog.Readings) error {
+		err := export.EachChange(r.changes, func(pack export.Change) error {
+			return changelog.Unpack(pack.Data, func(_ []string, readings *changelog.Readings) error {
 				for i := range readings.Times {
-					addReading(c, went, readings, i)
+					addReading(c, pack.Went, readings, i)
 				}
 				return nil
 			})
