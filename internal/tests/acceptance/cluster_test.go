@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -76,6 +77,7 @@ func runLocalOf(t *testing.T, program, dir string, flags ...string) *cluster {
 	c.process.Stderr = t.Output()
 	output, err := c.process.StdoutPipe()
 	check(t, err)
+	t.Cleanup(func() { showWarningsIfFailed(t, dir) })
 	start(t, c.process)
 	if line, err := bufio.NewReader(output).ReadString('\n'); !strings.HasPrefix(line, "ready") {
 		t.Fatalf("shoal local printed %q: %v", line, err)
@@ -84,6 +86,18 @@ func runLocalOf(t *testing.T, program, dir string, flags ...string) *cluster {
 	check(t, err)
 	check(t, json.Unmarshal(manifest, c))
 	return c
+}
+
+// showWarningsIfFailed prints the last that each node logged, since its folder goes with the test.
+func showWarningsIfFailed(t *testing.T, dir string) {
+	if !t.Failed() {
+		return
+	}
+	logs, _ := filepath.Glob(filepath.Join(dir, "logs", "*.log"))
+	for _, log := range logs {
+		warnings := regexp.MustCompile(".*level=(WARN|ERROR).*").FindAllString(readText(t, log), -1)
+		t.Logf("%s:\n%s", filepath.Base(log), strings.Join(warnings[max(len(warnings)-10, 0):], "\n"))
+	}
 }
 
 // post writes line protocol, and returns the status and the body of the reply.
