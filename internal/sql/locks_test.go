@@ -48,7 +48,6 @@ const aReading = "INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)"
 
 func TestNoWriteIsAcknowledgedBetweenARemovalAndItsCommit(t *testing.T) {
 	eachRemoval(t, func(t *testing.T, c *sqltest.Cluster, reset, begin, remove string) {
-		t.Parallel()
 		s, other, earlier := c.Session(t), c.Session(t), c.Session(t)
 		s.Must(reset)
 		earlier.Must("BEGIN; INSERT INTO t VALUES (8); INSERT INTO paid VALUES ('e')")

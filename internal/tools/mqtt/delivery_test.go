@@ -84,7 +84,7 @@ func TestAMistypedMeasurementStopsNoOtherMessage(t *testing.T) {
 
 func TestJSONWaitsForItsTableHoweverLong(t *testing.T) {
 	r := newRigThatWaits(t, time.Nanosecond, "json", "+/+/+")
-	r.config.Table, r.config.Log = "power", slog.New(slog.DiscardHandler)
+	r.config.Table = "power"
 	p := newPoster(&r.config)
 	p.counts.Saved = 1
 	for _, lines := range []string{"power,plant=p,line=l,device=d a=1 1000\n", ""} {

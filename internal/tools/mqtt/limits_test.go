@@ -1,7 +1,6 @@
 package mqtt
 
 import (
-	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ const nowPasses = "this now passes: make it a plain test, and remove the known i
 func TestAMessageIsSavedBehindAnyAmountOfDeferredLines(t *testing.T) {
 	r := newRig(t, "line", "+/+/+")
 	r.rows("SELECT shoal.limit_to_plants('broker', '{p}')::text")
-	r.config.Log = slog.New(slog.DiscardHandler)
 	topics, _ := parseTopics(&r.config)
 	s := &subscriber{poster: newPoster(&r.config), session: new(session), intake: intake{topics: topics, format: &lineFormat{topics: topics, precision: time.Nanosecond}}}
 	c := &connection{queue: newQueue(&s.intake)}

@@ -44,7 +44,7 @@ func newRigThatWaits(t *testing.T, tableWait time.Duration, format string, topic
 	t.Parallel()
 	r := &rig{t: t, broker: mqtttest.Start(t), cluster: nodetest.Start(t, 3, func(c *node.Config) { c.TableWait = tableWait })}
 	r.config = Config{Broker: &url.URL{Scheme: "mqtt", Host: r.broker.Address}, Topics: topics, Format: format, Table: "readings", Precision: time.Nanosecond, HostID: "scada", StateDir: t.TempDir(),
-		Cluster: Cluster{URLs: []string{r.cluster.HTTPURL(0)}, Token: r.rows("SELECT shoal.create_token('broker', 'ingest')")}}
+		Log: slog.New(slog.DiscardHandler), Cluster: Cluster{URLs: []string{r.cluster.HTTPURL(0)}, Token: r.rows("SELECT shoal.create_token('broker', 'ingest')")}}
 	return r
 }
 

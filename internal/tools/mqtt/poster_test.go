@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -56,7 +55,7 @@ func TestAPostThatWaitedInAPausedNodeUndoesNoDeletion(t *testing.T) {
 				c.answer(w, request)
 				return true
 			}, nil)
-			r.config.Log, r.config.Cluster.URLs = slog.New(slog.DiscardHandler), []string{paused, r.cluster.HTTPURL(1)}
+			r.config.Cluster.URLs = []string{paused, r.cluster.HTTPURL(1)}
 			if _, err := newPoster(&r.config).save(t.Context(), &batch{lines: []byte(c.lines)}); err != nil {
 				t.Fatal(err)
 			}
@@ -82,7 +81,7 @@ func TestANodeThatTellsNoStampGetsNoDeadline(t *testing.T) {
 		response.Header.Del("X-Shoal-Stamp")
 		return nil
 	})
-	r.config.Log, r.config.Cluster.URLs = slog.New(slog.DiscardHandler), []string{old}
+	r.config.Cluster.URLs = []string{old}
 	if _, err := newPoster(&r.config).save(t.Context(), &batch{lines: []byte("readings,plant=p,line=l,device=d a=1 1710324000000000000\n")}); err != nil {
 		t.Fatal(err)
 	}

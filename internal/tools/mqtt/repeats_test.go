@@ -1,7 +1,6 @@
 package mqtt
 
 import (
-	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -18,7 +17,6 @@ func newJSONIntake(config *Config) *intake {
 
 func TestAMessageWithNoTimeIsStoredOnceIfItsIDIsReusedAndItsAcknowledgementLost(t *testing.T) {
 	r := newRig(t, "json", "+/+/+")
-	r.config.Log = slog.New(slog.DiscardHandler)
 	for fate, want := range map[string]string{"unsent": "2 saved", "unknown": "2 saved, and a repeat", "read": "3 saved"} {
 		shared, p := newJSONIntake(&r.config), newPoster(&r.config)
 		deliver := func(q *queue, payload string, isResent bool) []uint16 {

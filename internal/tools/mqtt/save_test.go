@@ -2,7 +2,6 @@ package mqtt
 
 import (
 	"bytes"
-	"log/slog"
 	"strings"
 	"testing"
 )
@@ -10,7 +9,6 @@ import (
 func TestAHostThatStopsSavesWhatWaitsBehindDeferredLines(t *testing.T) {
 	r := newRig(t, "sparkplug", "spBv1.0/#")
 	r.rows("SELECT shoal.limit_to_plants('broker', '{p}')::text")
-	r.config.Log = slog.New(slog.DiscardHandler)
 	s := &subscriber{poster: newPoster(&r.config), session: new(session), intake: intake{host: newSparkplugHost(&r.config, nil)}}
 	c := &connection{queue: newQueue(&s.intake)}
 	forbidden := []byte("readings,plant=q,line=l,device=" + strings.Repeat("d", 1000) + " a=1 1710324000000000000\n")
