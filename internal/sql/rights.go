@@ -17,6 +17,7 @@ import (
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/system/cpu"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -179,7 +180,7 @@ func (s *Session) confirmCatalog(ctx context.Context) error {
 // the node's own copy, as a login does, so that an outage ends no read that could go on.
 func (s *Session) refreshRights(ctx context.Context) {
 	s.rightsAreFresh = true
-	ctx, cancel := context.WithTimeout(ctx, auth.CurrentCatalogWait)
+	ctx, cancel := wait.WithTimeout(ctx, auth.CurrentCatalogWait)
 	defer cancel()
 	_ = s.confirmCatalog(backend.Afresh(ctx))
 }

@@ -63,7 +63,7 @@ func (c *Client) takeEvents() (events []backend.Event) {
 
 // Store adds an event to its log at once. Nothing depends on whether it got there after a failure, so no error says that this is unknown.
 func (c *Client) Store(ctx context.Context, event backend.Event) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := wait.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	began := time.Now()
 	_, err := c.run(ctx, command{Events: []backend.Event{event}})

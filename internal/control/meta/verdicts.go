@@ -6,6 +6,7 @@ import (
 	"time"
 
 	rangecommand "shoal/internal/storage/command"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
 )
 
@@ -17,7 +18,7 @@ type proposal struct {
 
 // Verdict implements verdicts.Judge.
 func (c *Client) Verdict(ctx context.Context, commit rangecommand.CommitID, proposed rangecommand.Decision) (rangecommand.Decision, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := wait.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	began := time.Now()
 	result, err := c.run(ctx, command{Propose: &proposal{commit, proposed}})

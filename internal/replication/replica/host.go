@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/storage/wal"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
 )
 
@@ -88,6 +89,8 @@ type Host struct {
 
 	beat                beat
 	reviewAt, busyUntil time.Duration
+	// No write runs out of time before resumingUntil, since none could get on while the node stood still.
+	resumingUntil time.Duration
 	// wakeAt is the time for wakeLeadersAt. Timers set for another do nothing.
 	wakeAt time.Duration
 
@@ -435,6 +438,9 @@ func (h *Host) tickQuickly() {
 
 // tick takes the time for which the node was stalled since the last.
 func (h *Host) tick(stalled time.Duration) {
+	if stalled >= wait.Pause {
+		h.resumingUntil = h.now + wait.Pause
+	}
 	if h.now >= h.reviewAt {
 		h.reviewAt = h.now + reviewInterval
 		h.liveness.review(h.ordered)

@@ -378,6 +378,9 @@ func (w *proposer) refuseOvertaken() {
 
 func (w *proposer) expire() {
 	h := w.replica.host
+	if h.now < h.resumingUntil {
+		return
+	}
 	for len(w.pending) > 0 && h.now >= w.pending[0].deadline {
 		h.failAll(w.popPending().proposals, w.replica.outcomeUnknown("no majority answered in time"))
 	}

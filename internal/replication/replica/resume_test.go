@@ -61,3 +61,19 @@ func TestANodeThatResumesCatchesUpAFewRangesAtATimeAndSaysWhichLag(t *testing.T)
 	}
 	c.check()
 }
+
+func TestAWritesTimeDoesNotRunOutDuringAPauseOfAllNodes(t *testing.T) {
+	const pause = 900 * time.Millisecond
+	c := newCluster(t, 1, 3, 3)
+	c.mustWrite(devices, testKey(1))
+	c.lose = func(_, _ topology.NodeID, m message) bool { return m.kind == kindRaft && len(m.raft.GetEntries()) > 0 }
+	w := c.propose(c.leader(devices), devices, testKey(1))
+	c.run(proposalTimeout - pause/2)
+	for _, n := range c.nodes {
+		n.pausedUntil = c.now + pause
+	}
+	c.lose = nil
+	if c.finish(w); w.err != nil {
+		t.Error(w.err)
+	}
+}

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"io"
 	"net/http"
 	"net/url"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"shoal/internal/sql/auth"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 )
 
@@ -63,7 +63,7 @@ func (a *api) identify(r *http.Request, offered credentials, current *catalog.Ca
 	if identity, ok := auth.CheckToken(current, offered.secret); ok || offered.user == "" {
 		return identity, ok, nil
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), passwordWait)
+	ctx, cancel := wait.WithTimeout(r.Context(), passwordWait)
 	defer cancel()
 	return a.passwords.Check(ctx, current, offered.user, offered.secret)
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -233,8 +234,8 @@ func (l *Log) now() time.Time {
 	}
 }
 
-func (l *Log) record(ctx context.Context, wait time.Duration, events ...backend.Event) {
-	ctx, cancel := context.WithTimeout(ctx, wait)
+func (l *Log) record(ctx context.Context, limit time.Duration, events ...backend.Event) {
+	ctx, cancel := wait.WithTimeout(ctx, limit)
 	defer cancel()
 	l.Record(ctx, events...)
 }

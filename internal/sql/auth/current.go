@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 )
 
@@ -16,7 +17,7 @@ const CurrentCatalogWait = 200 * time.Millisecond
 // every grant and revocation acknowledged before the call. If not, it is this node's own
 // copy, which cannot show that credentials are wrong.
 func CurrentCatalog(ctx context.Context, reader backend.Reader, schema backend.Schema) (_ *catalog.Catalog, current bool) {
-	ctx, cancel := context.WithTimeout(ctx, CurrentCatalogWait)
+	ctx, cancel := wait.WithTimeout(ctx, CurrentCatalogWait)
 	defer cancel()
 	if snapshot, err := reader.Snapshot(ctx); err == nil {
 		return snapshot.Catalog, true
