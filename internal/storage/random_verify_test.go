@@ -78,10 +78,22 @@ func (w *world) someWindow(id sensorID) scan.Window {
 
 // verifyLine reads each sensor of the line that a batch starts, from several of its readings on. It draws no random numbers.
 func (w *world) verifyLine(b scan.Batch, at *pin) error {
-	line := b.(scan.LineBatch).WholeLine(0)
-	if line == nil {
-		return nil
+	// Each line is valid only until the next is asked for. The bounds let some lines count as short.
+	for _, least := range []int{0, len(b.Devices()) + 1} {
+		offer := b.(scan.LineBatch).WholeLine
+		if least > 0 {
+			offer = b.(scan.LineBatch).ShortLines
+		}
+		if line := offer(least); line != nil {
+			if err := w.verifyTogether(line, at); err != nil {
+				return err
+			}
+		}
 	}
+	return nil
+}
+
+func (w *world) verifyTogether(line scan.Line, at *pin) error {
 	var devices []keys.Key
 	read := scan.ClassRead{Need: scan.NeedCount}
 	batches, _ := line.Size()

@@ -74,13 +74,15 @@ type View struct {
 
 // scratch is the memory of one call of Batches.
 type scratch struct {
-	line     wholeLine
-	batch    batch
-	reader   series.Reader
-	segments segmentCursor
-	totals   lineTotals
-	wanted   []series.Slot
-	cells    []scan.Summary
+	line wholeLine
+	// unoffered counts the last groups, which ShortLines has not looked at.
+	unoffered int
+	batch     batch
+	reader    series.Reader
+	segments  segmentCursor
+	totals    lineTotals
+	wanted    []series.Slot
+	cells     []scan.Summary
 	// idleMemory is for the columns that the batch has loaded.
 	idleMemory memory.Reservation
 	// Visits of rows nest, so several of spareRows may be in use.
@@ -173,6 +175,7 @@ func (v *View) eachBatch(visit func(scan.Batch) error) error {
 		v.scratch = outer
 	}()
 	groups := v.groups()
+	v.unoffered = len(groups)
 	for i := 0; i < len(groups); i++ {
 		e := groups[i]
 		l := e.Layout.Load()

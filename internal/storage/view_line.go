@@ -49,6 +49,42 @@ func (b *batch) WholeLine(leastDevices int) scan.Line {
 		strings.HasPrefix(string(v.span.End), prefix) && v.span.End != v.rangeSpan.End {
 		return nil
 	}
+	return v.offer(groups)
+}
+
+func (b *batch) ShortLines(leastDevices int) scan.Line {
+	v, plant := b.view, b.group.Line.Plant
+	if !b.startsLine || b.end >= leastDevices || len(b.rest) > v.unoffered || len(b.rest) == 1 || b.group.Line.Global() {
+		return nil
+	}
+	groups := b.rest[:min(len(b.rest), scan.MaxLineClasses)]
+	groups = groups[:sort.Search(len(groups), func(i int) bool { return groups[i].Line.Plant != plant })]
+	v.unoffered = len(b.rest) - len(groups)
+	if all := keys.Prefix(plant); v.span.Start > all.Start && v.span.Start != v.rangeSpan.Start || v.span.End < all.End && v.span.End != v.rangeSpan.End {
+		return nil
+	}
+	for _, e := range groups {
+		prefetch.Value(&e.Layout)
+	}
+	for _, e := range groups {
+		prefetch.Value(&e.Layout.Load().Names)
+	}
+	devices := 0
+	for i, e := range groups {
+		own := len(e.Layout.Load().Names)
+		if own >= leastDevices {
+			groups, v.unoffered = groups[:i], len(b.rest)-i
+			break
+		}
+		devices += own
+	}
+	if devices < leastDevices {
+		return nil
+	}
+	return v.offer(groups)
+}
+
+func (v *View) offer(groups group.Index) scan.Line {
 	l := v.store.lines.Get(groups, &v.store.caches.Indexes)
 	if l == nil || v.contents.hasIdle && slices.ContainsFunc(l.Layouts, v.needsIdle) {
 		return nil

@@ -28,10 +28,11 @@ func summaryQuery(window scan.Window, buckets scan.Buckets, need scan.Need) segm
 func (l *wholeLine) HasTotals(window scan.Window, buckets scan.Buckets, need scan.Need) (bool, error) {
 	v, t := l.view, &l.view.totals
 	first, last := l.Layouts[0].Names, l.Layouts[len(l.Layouts)-1].Names
-	if len(first) == 0 || len(last) == 0 {
+	line := l.Groups[0].Line
+	// Short lines have too few devices to gain by totals.
+	if len(first) == 0 || len(last) == 0 || l.Groups[len(l.Groups)-1].Line.Prefix != line.Prefix {
 		return false, nil
 	}
-	line := l.Groups[0].Line
 	span := keys.Span{Start: line.Device(first[0]), End: line.Device(last[len(last)-1]).Next()}
 	t.members, t.parts = t.members[:0], t.parts[:0]
 	for rest := span; !rest.Empty(); {

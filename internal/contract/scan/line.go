@@ -6,8 +6,10 @@ import "shoal/internal/values/catalog"
 type LineBatch interface {
 	Batch
 	// WholeLine returns the view's batches of the line, if this is the first of them. It may return nil.
-	// It is also nil for a line of one batch with too few devices.
+	// It is also nil for a short line, which is one batch with too few devices.
 	WholeLine(leastDevices int) Line
+	// ShortLines is WholeLine for the short lines of a plant that follow each other, if they have enough devices together.
+	ShortLines(leastDevices int) Line
 }
 
 // MaxLineClasses is the most classes that a Line's devices can be sorted into.

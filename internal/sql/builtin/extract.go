@@ -14,6 +14,9 @@ const julianDayOfEpoch = 2440588
 // SecondsBetweenName is the function that subtracts the epochs of two timestamps, and returns that as a float.
 const SecondsBetweenName = "seconds between"
 
+// SecondsSinceName is the epoch of their difference, which fails for an infinite one.
+const SecondsSinceName = "seconds since"
+
 func dateFields() (all []*definition) {
 	for _, t := range []types.Type{types.Date, types.Time, types.Timestamp, types.Timestamptz, types.Interval} {
 		floatType := t
@@ -40,6 +43,9 @@ func dateFields() (all []*definition) {
 		b, _ := extract("epoch", types.Timestamptz, types.NewTimestamp(earlier), nil)
 		seconds, err := a.Numeric().Subtract(b.Numeric())
 		return seconds.Float(), err
+	}).first(secondsBetween), try2(SecondsSinceName+"(timestamptz, timestamptz) float8", func(later, earlier int64) (float64, error) {
+		micros, err := subtractFinite(later, earlier, "timestamps")
+		return types.NewDecimal(micros, 6).Float(), err
 	}).first(secondsBetween))
 }
 

@@ -66,6 +66,7 @@ func kernelFunctions(t *testing.T) (all []*Function) {
 	add(Cast(types.Numeric, float, Explicit))
 	add(ResolveOperator("-", ts, ts))
 	add(Resolve(SecondsBetweenName, []types.Type{ts, ts}))
+	add(Resolve(SecondsSinceName, []types.Type{ts, ts}))
 	add(Resolve("greatest", []types.Type{float, float}))
 	add(Resolve("least", []types.Type{float, float}))
 	add(Resolve("width_bucket", []types.Type{float, float, float, types.Int4}))

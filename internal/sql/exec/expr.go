@@ -153,6 +153,7 @@ func (b builder) bareExpr(e plan.Expr, from source) operand {
 	case plan.SessionPlants:
 		return operand{&sessionPlants{x: b.x}, perRun}
 	case plan.KeyName:
+		b.x.replica.namesLines = b.x.replica.namesLines || e.Part == plan.LinePart
 		return operand{&keyName{number: b.expr(e.Device, from), key: keyColumns{replica: b.x.replica}, part: e.Part}, perRow}
 	case *plan.Call:
 		return b.call(e, from)

@@ -32,8 +32,15 @@ func epochAsFloat(numeric plan.Expr) *plan.Call {
 	if !ok || extract.Args[1].ResultType() == types.Date {
 		return nil
 	}
+	if field, _ := extract.Args[0].(plan.Const); field.Value.Text() == "epoch" {
+		if elapsed, ok := isCall(extract.Args[1], "-"); ok && len(elapsed.Args) == 2 && isTimestamptz(elapsed.Args[0]) && isTimestamptz(elapsed.Args[1]) {
+			return resolved(builtin.SecondsSinceName, elapsed.Args...)
+		}
+	}
 	return resolved("date_part", extract.Args...)
 }
+
+func isTimestamptz(e plan.Expr) bool { return e.ResultType() == types.Timestamptz }
 
 func epochDifference(later, earlier *plan.Call) *plan.Call {
 	for _, part := range []*plan.Call{later, earlier} {

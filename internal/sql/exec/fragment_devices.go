@@ -21,6 +21,8 @@ type replica struct {
 	scans []*seriesScan
 	// single says that the fragment reads one device.
 	single bool
+	// namesLines says that some expression is a device's line.
+	namesLines bool
 	// batch is the current batch, and names its devices. devices lists those that scans
 	// may read, in order. If it is empty, batch may be nil.
 	batch   scan.Batch
@@ -31,6 +33,8 @@ type replica struct {
 	periodsOf *rollupScan
 	// plant and line are those of the last batch.
 	plant, line string
+	// lines is empty unless classes pose as devices. It then has the line of each.
+	lines []string
 	// readings counts the rows that scans of readings have returned.
 	readings int
 	// covered counts the devices that the page has rows of, and mostDevices limits that.
@@ -112,7 +116,7 @@ func (e *eachBatch) run(next sink) error {
 
 func (e *eachBatch) runBatch(batch scan.Batch) error {
 	r := e.x.replica
-	if plant, line := batch.Line(); e.fusion != nil && (line != r.line || plant != r.plant) {
+	if plant, line := batch.Line(); e.fusion != nil && (plant != r.plant || line != r.line && e.fusion.showsLine()) {
 		if err := e.fusion.drain(e.operator, e.next); err != nil {
 			return err
 		}
@@ -159,6 +163,8 @@ type keyColumns struct {
 	set     plan.DeviceSet
 	names   [plan.KeyParts]*types.Vector
 	number  *types.Vector
+	// mixesLines says that the line's column has several names.
+	mixesLines bool
 }
 
 func (k *keyColumns) column(c plan.Column) *types.Vector {
@@ -180,11 +186,19 @@ func (k *keyColumns) fill(devices []int32) {
 		k.number.Ints = widen(k.number.Ints, devices)
 	}
 	k.fillLine(len(devices))
+	if v := k.names[plan.LinePart]; v != nil && len(k.replica.lines) > 0 {
+		pickNames(v, k.replica.lines, devices)
+		k.mixesLines = true
+	}
 	if v := k.names[plan.DevicePart]; v != nil {
-		v.Strings = column.Resized(v.Strings, len(devices))
-		for i, device := range devices {
-			v.Strings[i] = k.replica.names[device]
-		}
+		pickNames(v, k.replica.names, devices)
+	}
+}
+
+func pickNames(v *types.Vector, names []string, devices []int32) {
+	v.Strings = column.Resized(v.Strings, len(devices))
+	for i, device := range devices {
+		v.Strings[i] = names[device]
 	}
 }
 
@@ -213,6 +227,9 @@ func (k *keyColumns) fillLine(n int) {
 		repeat(v, k.replica.plant, n)
 	}
 	if v := k.names[plan.LinePart]; v != nil {
+		if k.mixesLines {
+			v.Strings, k.mixesLines = v.Strings[:0], false
+		}
 		repeat(v, k.replica.line, n)
 	}
 }

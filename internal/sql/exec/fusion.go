@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -70,6 +71,11 @@ type lineSide struct {
 	heads   []int32
 }
 
+// showsLine reports whether the operators that drain the cells can tell one line from another. If not, a plant's short lines count as one.
+func (f *fusion) showsLine() bool {
+	return f.scan.key.names[plan.LinePart] != nil || f.x.replica.namesLines
+}
+
 // reset forgets the line.
 func (f *fusion) reset() {
 	if f.slots == nil {
@@ -81,7 +87,8 @@ func (f *fusion) reset() {
 	clear(f.slots)
 	clear(f.classes)
 	clear(f.sensors)
-	f.bytes, f.greatest = 0, ""
+	clear(f.x.replica.lines)
+	f.bytes, f.greatest, f.x.replica.lines = 0, "", f.x.replica.lines[:0]
 	f.sensors, f.classes, f.devices, f.width, f.draining = f.sensors[:0], f.classes[:0], f.devices[:0], 0, false
 	for i := range f.sides {
 		side := &f.sides[i]
@@ -199,7 +206,11 @@ func (f *fusion) drain(operators operator, next sink) error {
 	if f == nil || len(f.classes) == 0 {
 		return nil
 	}
+	r := f.x.replica
 	for number, class := range f.classes {
+		if f.showsLine() {
+			r.lines = append(r.lines, cmp.Or(class.line, r.line))
+		}
 		for i := range f.sides {
 			side := &f.sides[i]
 			rest, found := readRow(class.rows, side.vectors)

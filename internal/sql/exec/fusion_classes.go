@@ -39,6 +39,8 @@ func (c *batchClasses) setApart() {
 type classKey struct {
 	hash uint64
 	rows string
+	// line is set only in the classes of a scan.Line, and if the plan shows it.
+	line string
 }
 
 // classifier finds a batch's classes.
@@ -103,7 +105,7 @@ func (c *classifier) classify(out *batchClasses, devices []int32) {
 	out.packedKeys, out.keys = string(c.keys), column.Resized(out.keys, out.Count)
 	for class := range out.keys {
 		rows := out.packedKeys[c.keyEnds[class]:c.keyEnds[class+1]]
-		out.keys[class] = classKey{maphash.String(sideSeed, rows), rows}
+		out.keys[class] = classKey{hash: maphash.String(sideSeed, rows), rows: rows}
 	}
 }
 

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"hash/maphash"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,7 +13,7 @@ import (
 )
 
 // This file fills a fusion's cells for a whole line at once. Storage keeps the classes of the line's devices from one
-// query to the next, so the joins run only for the batches whose rows have changed, and the scan for none.
+// query to the next, so the joins run only for the batches whose rows have changed, and the scan for none. A plant's short lines count as one.
 
 // lineClasses is the classes of all a line's devices, under one plan's joins and arguments. It is immutable, except for unfit.
 type lineClasses struct {
@@ -74,6 +75,9 @@ func (e *eachBatch) readLine(batch scan.Batch) (done bool, err error) {
 		return false, nil
 	}
 	line := first.WholeLine(r.leastLine)
+	if line == nil && !f.scan.filter.testsLine {
+		line = first.ShortLines(r.leastLine)
+	}
 	if line == nil || !f.findKey() {
 		return false, nil
 	}
@@ -195,7 +199,7 @@ func (f *fusion) classesOfLine(line scan.Line) *lineClasses {
 		// Some of the earlier classes may have no devices left.
 		classes = f.reclassify(line, nil)
 	}
-	const batchBytes, keyBytes = 512, 32
+	const batchBytes, keyBytes = 512, 48
 	batches, _ := line.Size()
 	bytes := batchBytes * batches
 	if classes == nil {
@@ -245,6 +249,9 @@ func (f *fusion) reclassify(line scan.Line, earlier *lineClasses) *lineClasses {
 		f.classify(own, devices)
 		f.numbers = f.numbers[:0]
 		for _, key := range own.keys {
+			if f.showsLine() {
+				key.hash, key.line = key.hash^maphash.String(sideSeed, r.line), r.line
+			}
 			number := slices.Index(classes.keys, key)
 			if number < 0 {
 				number, classes.keys = len(classes.keys), append(classes.keys, key)

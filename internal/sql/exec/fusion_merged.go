@@ -117,6 +117,9 @@ func (s *summaryScan) readCells(batch scan.ClassBatch, sensor int32, window scan
 		s.present = column.Resized(s.present, len(firsts))
 		classes.Present = s.present
 	}
+	if err := s.refiner.share(s.sets, sensor, classes.Devices, window, buckets); err != nil {
+		return err
+	}
 	for _, set := range s.sets {
 		set.cells = column.Resized(set.cells, count*len(firsts))
 		var err error

@@ -16,6 +16,8 @@ type deviceFilter struct {
 	candidates keyColumns
 	// onLine has the conditions that hold for all of a batch's devices or for none.
 	onLine, where predicate
+	// testsLine says that onLine can tell a plant's lines apart.
+	testsLine bool
 	// shared stands for where. It is nil unless that depends only on the names and on parameters, and does not just pick a few.
 	shared *planKey
 	// bounds or listed, if there are any, say all that where does. Names are in order, so they can be searched for.
@@ -42,6 +44,7 @@ func (b builder) deviceFilter(set plan.DeviceSet) *deviceFilter {
 		}
 	}
 	f.onLine, f.where = b.predicate(onLine, &f.candidates), b.predicate(onDevice, &f.candidates)
+	f.testsLine = onLine != nil && plan.ExprTraits(onLine).Uses(set.Key[plan.LinePart])
 	key, pure := &planKey{node: f}, true
 	plan.Visitor{Expr: func(e plan.Expr) {
 		c, isColumn := e.(plan.Column)

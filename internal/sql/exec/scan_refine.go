@@ -106,7 +106,9 @@ type refiner struct {
 
 	// ofDevices holds a summary for each device, and passing the devices whose readings all pass.
 	ofDevices []scan.Summary
-	passing   scan.Classes
+	// whole is like ofDevices, for the scan's window and all its sets. It is empty unless they share it.
+	whole   []scan.Summary
+	passing scan.Classes
 	// While buckets has a width, readings go to their class's cells instead of to summary.
 	buckets scan.Buckets
 	class   int32
@@ -202,9 +204,28 @@ func (r *refiner) summarize(need scan.Need, sensor int32, devices []int32, windo
 	return r.ofDevices, r.scan.x.replica.batch.Summarize(r.scan.table, int(sensor), devices, window, need, r.ofDevices)
 }
 
+// share comes before the refineCells of some sets. If one of them needs each device's summary of the whole window, all then use those.
+func (r *refiner) share(sets []*statSet, sensor int32, devices []int32, window scan.Window, buckets scan.Buckets) error {
+	r.whole = r.whole[:0]
+	if len(sets) == 1 || buckets.Width > 0 || !slices.ContainsFunc(sets, func(set *statSet) bool { return set.testsReadings() && set.cut(window) == window }) {
+		return nil
+	}
+	var need scan.Need
+	for _, set := range sets {
+		need |= set.cellNeed() | set.judging()
+	}
+	r.whole = column.Resized(r.whole, len(devices))
+	return r.scan.x.replica.batch.Summarize(r.scan.table, int(sensor), devices, window, need, r.whole)
+}
+
+func (set *statSet) testsReadings() bool {
+	return slices.ContainsFunc(set.filters, (*bounds).testsReadings)
+}
+
 // refineCells is scan.ClassBatch.SummarizeClasses, into a set's cells, for the readings that it covers.
 func (r *refiner) refineCells(batch scan.ClassBatch, set *statSet, sensor int32, classes scan.Classes, window scan.Window, buckets scan.Buckets) error {
 	clear(classes.Present)
+	shares := len(r.whole) > 0 && set.cut(window) == window
 	window, buckets, cells := set.cutCells(window, buckets, classes.Count)
 	if cells == nil {
 		return nil
@@ -214,10 +235,17 @@ func (r *refiner) refineCells(batch scan.ClassBatch, set *statSet, sensor int32,
 	if buckets.Width > 0 {
 		judging = scan.NeedExtremes
 	}
-	if !slices.ContainsFunc(set.filters, (*bounds).testsReadings) {
+	var summaries []scan.Summary
+	var err error
+	switch {
+	case shares:
+		r.ofDevices = append(r.ofDevices[:0], r.whole...)
+		summaries = r.ofDevices
+	case set.testsReadings():
+		summaries, err = r.summarize(judging, sensor, classes.Devices, window)
+	default:
 		return batch.SummarizeClasses(r.scan.table, int(sensor), classes, window, buckets, need, cells)
 	}
-	summaries, err := r.summarize(judging, sensor, classes.Devices, window)
 	r.cells.Reset(len(cells), need)
 	r.passing = scan.Classes{Devices: r.passing.Devices[:0], Of: r.passing.Of[:0], Count: classes.Count}
 	for i := 0; i < len(summaries) && err == nil; i++ {

@@ -111,3 +111,42 @@ func TestSparseSensorNamesReadLikeRows(t *testing.T) {
 		}
 	}
 }
+
+// A plant's short lines are read together, and get a timeline once they are read often. Longer lines and a range's end lie among them.
+func TestShortLinesReadLikeRows(t *testing.T) {
+	c := sqltest.New(t)
+	c.Cut(keys.Prefix("p1", "l25").Start, keys.Device("p1", "l31", "d2"))
+	s := c.Session(t)
+	s.Must(`CREATE TABLE copied (plant text, line text, device text, sensor text, ts timestamptz, value float8, PRIMARY KEY (plant, line, device, sensor, ts));
+		INSERT INTO equipment (plant, line, device, model) SELECT 'p' || p, 'l' || l, 'd' || d, 'm' || (l + d) % 3
+		FROM generate_series(0, 1) p, generate_series(10, 39) l, generate_series(0, 11) d WHERE d < 2 + l % 4 OR l = 17`)
+	add := func(first, last int) {
+		for _, table := range []string{"copied", "readings"} {
+			s.Must(fmt.Sprintf(`INSERT INTO %s SELECT plant, line, device, 'flow', '2026-01-01'::timestamptz + n * interval '1 s', (n * 7 + ascii(right(line, 1)) * ascii(right(device, 1))) %% 101
+				FROM equipment, generate_series(%d, %d) n WHERE line <> 'l12' ORDER BY n`, table, first, last))
+		}
+	}
+	add(0, 119)
+	for round := range 4 {
+		for _, query := range []string{
+			"SELECT count(*), sum(value) FROM %s WHERE plant = 'p1' AND ts > '2026-01-01 00:00:17'",
+			"SELECT plant, time_bucket('30s', ts), count(*), max(value) FROM %s WHERE sensor = 'flow' AND ts > '2026-01-01 00:00:05' GROUP BY 1, 2 ORDER BY 1, 2",
+			"SELECT plant, line, count(*), sum(value) FROM %s WHERE sensor = 'flow' AND ts > '2026-01-01 00:00:11' GROUP BY 1, 2 ORDER BY 1, 2",
+			"SELECT right(line, 1), model, sum(value) FROM %s JOIN equipment USING (plant, line, device) WHERE plant = 'p0' GROUP BY 1, 2 ORDER BY 1, 2",
+			"SELECT model, count(*), min(value) FROM %s JOIN equipment USING (plant, line, device) WHERE plant = 'p1' AND ts > '2026-01-01 00:00:03' GROUP BY 1 ORDER BY 1",
+			"SELECT line, count(DISTINCT device), count(*) FILTER (WHERE value > 60) FROM %s WHERE plant = 'p0' GROUP BY 1 ORDER BY 1",
+			"SELECT sum(value) FROM %s WHERE plant = 'p0' AND line LIKE '%%3'",
+			"SELECT sum(value) FROM %s WHERE plant = 'p0' AND (line LIKE '%%3' OR device = 'd1')",
+			"SELECT sum(value) FROM %s r JOIN equipment e USING (plant, line, device) WHERE r.line LIKE '%%4' OR model = 'm1'",
+		} {
+			want := s.Must(fmt.Sprintf(query, "copied")).String()
+			for range 10 {
+				if got := s.Must(fmt.Sprintf(query, "readings")).String(); got != want || got == "" {
+					t.Fatalf("in round %d, %s gave\n%.300s\nwant\n%.300s", round, query, got, want)
+				}
+			}
+		}
+		add(120+5*round, 124+5*round)
+		s.Must(fmt.Sprintf("UPDATE equipment SET model = 'm%d' WHERE line = 'l2%[1]d'", round))
+	}
+}

@@ -316,13 +316,15 @@ func (p placer) limit(n *plan.Limit) placed {
 	if r == nil || sorted && plan.ExprTraits(plan.Exprs(sort)...).NeedsSession {
 		return p.above(n, order(p.finish(input)))
 	}
-	// Over many lines, reading in key order can stop early.
-	if sorted && cost(r.node) > 0 && len(r.pinned(plan.LinePart)) == 0 {
+	// Reading in key order can stop early. A line's few ranges are still asked at once, and their rows sorted again.
+	atReplica := order
+	if sorted && cost(r.node) > 0 {
 		if inOrder := r.sorted(sort); inOrder != nil {
-			r, sorted = inOrder, false
+			inOrder.ordered = len(r.pinned(plan.LinePart)) == 0
+			r, sorted, atReplica = inOrder, !inOrder.ordered, func(rows plan.Node) plan.Node { return rows }
 		}
 	}
-	return p.above(n, order(p.collect(r, func(rows plan.Node) plan.Node { return &plan.Limit{Input: order(rows), Count: count} })))
+	return p.above(n, order(p.collect(r, func(rows plan.Node) plan.Node { return &plan.Limit{Input: atReplica(rows), Count: count} })))
 }
 
 func (p placer) join(n *plan.Join) placed {
