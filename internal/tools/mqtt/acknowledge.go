@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"shoal/internal/tools/bridge"
 )
 
 // acknowledge tells the broker, in one write, that some messages are saved. If that fails, it sends them again.
@@ -77,6 +79,6 @@ func (c *connection) answersAround(ctx context.Context, length time.Duration) bo
 	if !c.answers(ctx, connectTimeout) {
 		return false
 	}
-	pause(ctx, length)
+	bridge.Pause(ctx, length)
 	return c.answers(ctx, connectTimeout)
 }

@@ -3,6 +3,8 @@ package mqtt
 import (
 	"errors"
 	"time"
+
+	"shoal/internal/tools/bridge"
 )
 
 // A birth that the host has missed may have given the aliases other meanings. So after a gap, the values that have
@@ -52,7 +54,7 @@ func (h *sparkplugHost) awaitBirth(c *metricContext, name string, m *metric) {
 }
 
 // confirmAliases judges the values that wait by the metrics of a birth.
-func (h *sparkplugHost) confirmAliases(out *batch, device *edgeDevice, birth []metric) {
+func (h *sparkplugHost) confirmAliases(out *bridge.Batch, device *edgeDevice, birth []metric) {
 	names := map[uint64]string{}
 	if len(device.doubtful) > 0 {
 		noteAliases(names, "", birth, 0)
@@ -65,7 +67,7 @@ func noteAliases(names map[uint64]string, prefix string, metrics []metric, depth
 		if m.hasAlias {
 			names[m.alias] = prefix + string(m.name)
 		}
-		if m.value.id == metricTemplate && depth < maxDepth {
+		if m.value.id == metricTemplate && depth < bridge.MaxDepth {
 			members, _ := m.members() // Taking the birth reports that.
 			noteAliases(names, prefix+string(m.name)+"/", members, depth+1)
 		}
@@ -73,7 +75,7 @@ func noteAliases(names map[uint64]string, prefix string, metrics []metric, depth
 }
 
 // giveUpOnBirth judges the values that wait without one.
-func (h *sparkplugHost) giveUpOnBirth(out *batch, device *edgeDevice) {
+func (h *sparkplugHost) giveUpOnBirth(out *bridge.Batch, device *edgeDevice) {
 	if len(device.doubtful) == 0 {
 		return
 	}
@@ -84,7 +86,7 @@ func (h *sparkplugHost) giveUpOnBirth(out *batch, device *edgeDevice) {
 	h.endDoubt(out, device, func(*doubtfulMetric) bool { return stillHold })
 }
 
-func (h *sparkplugHost) endDoubt(out *batch, device *edgeDevice, holds func(*doubtfulMetric) bool) {
+func (h *sparkplugHost) endDoubt(out *bridge.Batch, device *edgeDevice, holds func(*doubtfulMetric) bool) {
 	waiting := device.doubtful
 	device.doubts = doubts{}
 	for i := range waiting {

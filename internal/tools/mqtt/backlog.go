@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"shoal/internal/tools/bridge"
 )
 
 const (
@@ -117,9 +119,9 @@ func (s *subscriber) saveBacklog(ctx context.Context, c *connection, saveNext fu
 	}
 	c.backlog.drain(func(length time.Duration) (int, bool) {
 		isHeard := c.answersAround(ctx, length)
-		return c.queue.deliveries() + len(s.poster.waiting.deliveries), isHeard
+		return c.queue.deliveries() + len(s.poster.Waiting.Deliveries), isHeard
 	}, func(length time.Duration) bool {
-		if time.Since(reportedAt) > reportEvery {
+		if time.Since(reportedAt) > bridge.ReportEvery {
 			warning := "former topics are kept while the broker may hold their messages"
 			if !isClosed(c.mayOverlap) {
 				warning += ", and new ones that overlap them wait"

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"shoal/internal/tools/bridge"
 )
 
 func TestNoMessageIsAcknowledgedThatAFullNodeRefused(t *testing.T) {
@@ -19,11 +21,11 @@ func TestNoMessageIsAcknowledgedThatAFullNodeRefused(t *testing.T) {
 	} {
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, reply) }))
 		defer node.Close()
-		p := newPoster(&Config{Cluster: Cluster{URLs: []string{node.URL}}, Log: slog.New(slog.DiscardHandler)})
+		p := bridge.NewPoster(&bridge.Settings{Cluster: bridge.Cluster{URLs: []string{node.URL}}, Log: slog.New(slog.DiscardHandler)})
 		// The third has the id of the second, as when a broker has gone through them all.
-		saved, err := p.save(t.Context(), &batch{lines: []byte("t a=1 1\nt b=1 1\nt a=1 2\n"), deliveries: []delivery{
-			{span: span{0, 8}, packetID: 1, isOwed: true}, {span: span{8, 16}, packetID: 2, isOwed: true}, {span: span{16, 24}, packetID: 2, isOwed: true}}})
-		if err != nil || !slices.Equal(saved, want) || p.waitsFor != "out of memory" {
+		saved, err := p.Save(t.Context(), &bridge.Batch{Lines: []byte("t a=1 1\nt b=1 1\nt a=1 2\n"), Deliveries: []bridge.Delivery{
+			{Span: bridge.Span{From: 0, To: 8}, PacketID: 1, IsOwed: true}, {Span: bridge.Span{From: 8, To: 16}, PacketID: 2, IsOwed: true}, {Span: bridge.Span{From: 16, To: 24}, PacketID: 2, IsOwed: true}}})
+		if err != nil || !slices.Equal(saved, want) || p.WaitsFor != "out of memory" {
 			t.Errorf("%s: got %v and %v", reply, saved, err)
 		}
 	}
@@ -41,9 +43,9 @@ func TestAnEqualMessageUnderAReusedIDIsNoRepeat(t *testing.T) {
 }
 
 func TestAMessageThatIsResentOnOneConnectionIsSavedAndAcknowledgedOnce(t *testing.T) {
-	config := &Config{Table: "readings", Topics: []string{"+/+/+"}}
+	config := &Config{Topics: []string{"+/+/+"}, Settings: bridge.Settings{Table: "readings"}}
 	topics, _ := parseTopics(config)
-	q := newQueue(&intake{topics: topics, format: newJSONFormat(config, topics)})
+	q := newQueue(&intake{topics: topics, format: plainFormat{bridge.NewJSONFormat(&config.Settings), topics}})
 	send := func(isResent bool) {
 		q.add(&message{topic: "p/l/d", payload: []byte(`{"parts": 1}`), packetID: 1, isResent: isResent})
 	}
@@ -51,9 +53,9 @@ func TestAMessageThatIsResentOnOneConnectionIsSavedAndAcknowledgedOnce(t *testin
 		send(false)
 		send(true)
 		b, _ := q.take(t.Context())
-		saved, _ := b.without(nil)
-		if len(saved) != 1 || len(b.entries()) != 1 {
-			t.Fatalf("%v are acknowledged for %s", saved, b.lines)
+		saved, _ := b.Without(nil)
+		if len(saved) != 1 || len(b.Entries()) != 1 {
+			t.Fatalf("%v are acknowledged for %s", saved, b.Lines)
 		}
 		// This copy crosses the acknowledgement.
 		q.noteAcknowledged(saved)
@@ -65,10 +67,10 @@ func TestEachConnectionTrustsTheNewestAuthority(t *testing.T) {
 	node := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }))
 	defer node.Close()
 	trusted := new(tls.Config)
-	p := newPoster(&Config{Cluster: Cluster{URLs: []string{node.URL}, TLS: func() (*tls.Config, error) { return trusted, nil }}})
-	_, before := p.check(t.Context())
+	p := bridge.NewPoster(&bridge.Settings{Cluster: bridge.Cluster{URLs: []string{node.URL}, TLS: func() (*tls.Config, error) { return trusted, nil }}})
+	_, before := p.Check(t.Context())
 	trusted = node.Client().Transport.(*http.Transport).TLSClientConfig
-	if _, after := p.check(t.Context()); !isUnverified(before) || after != nil {
+	if _, after := p.Check(t.Context()); !bridge.IsUnverified(before) || after != nil {
 		t.Errorf("got %v, and then %v", before, after)
 	}
 }

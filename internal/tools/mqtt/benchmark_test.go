@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tools/bridge"
 	"shoal/internal/tools/mqtt/mqtttest"
 )
 
@@ -109,8 +110,8 @@ func benchmarkSubscriber(b *testing.B, format string, perMessage, oldWindow int)
 	broker, cluster := mqtttest.Start(b, "persistence false", fmt.Sprint("max_inflight_messages ", max(oldWindow, 20))), nodetest.Start(b, 3)
 	subscribed := make(chan struct{})
 	ready := sync.OnceFunc(func() { close(subscribed) })
-	config := Config{Broker: &url.URL{Scheme: "mqtt", Host: broker.Address}, Topics: []string{"f/#", "spBv1.0/#"}, Format: format, Table: "readings", Precision: 1, HostID: "h",
-		Cluster: Cluster{URLs: []string{cluster.HTTPURL(0)}, Token: cluster.Keys.Admin.Token}, Log: slog.New(slog.NewTextHandler(writerFunc(func([]byte) { ready() }), nil))}
+	config := Config{Broker: &url.URL{Scheme: "mqtt", Host: broker.Address}, Topics: []string{"f/#", "spBv1.0/#"}, HostID: "h",
+		Settings: bridge.Settings{Format: format, Table: "readings", Precision: 1, Cluster: bridge.Cluster{URLs: []string{cluster.HTTPURL(0)}, Token: cluster.Keys.Admin.Token}, Log: slog.New(slog.NewTextHandler(writerFunc(func([]byte) { ready() }), nil))}}
 	replayed := make(chan string, 1)
 	if oldWindow > 0 {
 		config.Broker.Host = broker.Old("")
@@ -192,17 +193,17 @@ func BenchmarkJSON(b *testing.B) {
 		{"opc", `{` + repeated(20, `"tag#":{"Value":2#.5,"SourceTimestamp":"2024-03-13T10:00:00Z","StatusCode":0}`) + `}`},
 	} {
 		b.Run(shape[0], func(b *testing.B) {
-			config := &Config{Table: "readings", Topics: []string{"+/+/+"}}
+			config := &Config{Topics: []string{"+/+/+"}, Settings: bridge.Settings{Table: "readings"}}
 			topics, _ := parseTopics(config)
-			format, messages := newJSONFormat(config, topics), make([]message, 1000)
+			format, messages := plainFormat{bridge.NewJSONFormat(&config.Settings), topics}, make([]message, 1000)
 			for i := range messages {
 				messages[i] = message{topic: fmt.Sprint("p/l/d", i), payload: []byte(shape[1]), arrived: time.Now().UnixNano()}
 			}
-			var out batch
+			var out bridge.Batch
 			for i := 0; b.Loop(); i++ {
-				out = batch{lines: out.lines[:0]}
-				if format.decode(&messages[i%len(messages)], &out); len(out.lines) == 0 || out.refused != nil {
-					b.Fatal(out.refused)
+				out = bridge.Batch{Lines: out.Lines[:0]}
+				if format.decode(&messages[i%len(messages)], &out); len(out.Lines) == 0 || out.Refused != nil {
+					b.Fatal(out.Refused)
 				}
 			}
 		})

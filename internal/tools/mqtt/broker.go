@@ -10,6 +10,8 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
+
+	"shoal/internal/tools/bridge"
 )
 
 const (
@@ -66,8 +68,8 @@ func (s *subscriber) dial(ctx context.Context) (net.Conn, error) {
 	case s.Broker.Scheme == "mqtt", s.Broker.Scheme == "tcp":
 		return new(net.Dialer).DialContext(ctx, "tcp", at.String())
 	case at.HasTLS:
-		conn, err := s.BrokerTLS.dial(ctx, new(net.Dialer), at.String())
-		if isUnverified(err) {
+		conn, err := s.BrokerTLS.Dial(ctx, new(net.Dialer), at.String())
+		if bridge.IsUnverified(err) {
 			err = refusal{fmt.Errorf("%w; give --broker-ca", err)}
 		}
 		return conn, err
@@ -80,11 +82,11 @@ func (s *subscriber) connect(ctx context.Context) (*connection, error) {
 	c, err := s.connectBy(ctx, new(version5))
 	if errors.Is(err, errNoSession) {
 		var oldErr error
-		if c, oldErr = s.connectBy(ctx, new(version3)); oldErr == nil || !isAlert(err) {
+		if c, oldErr = s.connectBy(ctx, new(version3)); oldErr == nil || !bridge.IsAlert(err) {
 			err = oldErr
 		}
 	}
-	if isAlert(err) {
+	if bridge.IsAlert(err) {
 		err = refusal{fmt.Errorf("the broker refuses the connection; check --broker-cert: %w", err)}
 	}
 	return c, err
@@ -120,7 +122,7 @@ func (s *subscriber) connectBy(ctx context.Context, p protocol) (*connection, er
 		}
 		return nil, err
 	}
-	if s.poster.reconnect(hasSession); !hasSession {
+	if s.poster.Reconnect(hasSession); !hasSession {
 		if s.host == nil && s.session.Settled != nil {
 			s.Log.Warn(errSessionLost.Error(), "client_id", s.ClientID)
 			c.queue.record(s.ClientID, errSessionLost)
@@ -189,7 +191,7 @@ func (c *connection) receive(m *message) {
 func (c *connection) leave() {
 	if c.presence != nil {
 		c.presence.resign()
-		time.Sleep(retryPause)
+		time.Sleep(bridge.RetryPause)
 	}
 	c.queue.close(false)
 }

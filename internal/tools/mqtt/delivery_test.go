@@ -17,6 +17,7 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 
 	"shoal/internal/tests/tier"
+	"shoal/internal/tools/bridge"
 	"shoal/internal/tools/mqtt/mqtttest"
 )
 
@@ -73,7 +74,7 @@ func TestAMistypedMeasurementStopsNoOtherMessage(t *testing.T) {
 	r.config.Broker.Host = r.broker.Old("")
 	client := r.mustStart()
 	// These are more than may wait in the subscriber, and than the broker has in flight.
-	client.Send("p/l/d", strings.Repeat(`raedings note="`+strings.Repeat("x", 60_000)+"\"\n", batchBytes/60_000+1))
+	client.Send("p/l/d", strings.Repeat(`raedings note="`+strings.Repeat("x", 60_000)+"\"\n", bridge.BatchBytes/60_000+1))
 	for range 50 {
 		client.Send("p/l/d", "raedings a=1")
 	}
@@ -85,10 +86,10 @@ func TestAMistypedMeasurementStopsNoOtherMessage(t *testing.T) {
 func TestJSONWaitsForItsTableHoweverLong(t *testing.T) {
 	r := newRigThatWaits(t, time.Nanosecond, "json", "+/+/+")
 	r.config.Table = "power"
-	p := newPoster(&r.config)
-	p.counts.Saved = 1
+	p := bridge.NewPoster(&r.config.Settings)
+	p.Counts.Saved = 1
 	for _, lines := range []string{"power,plant=p,line=l,device=d a=1 1000\n", ""} {
-		if _, err := p.save(t.Context(), &batch{lines: []byte(lines)}); err != nil || p.waitsFor == "" {
+		if _, err := p.Save(t.Context(), &bridge.Batch{Lines: []byte(lines)}); err != nil || p.WaitsFor == "" {
 			t.Fatalf("nothing waits: %v", err)
 		}
 	}
@@ -163,7 +164,7 @@ func TestSubscribersThatStartTogetherShareNoSession(t *testing.T) {
 	for range 20 {
 		dir := t.TempDir()
 		open := func(filters ...string) *session {
-			config := &Config{Broker: &url.URL{Host: "broker"}, Topics: filters, StateDir: dir, Log: slog.New(slog.DiscardHandler)}
+			config := &Config{Broker: &url.URL{Host: "broker"}, Topics: filters, StateDir: dir, Settings: bridge.Settings{Log: slog.New(slog.DiscardHandler)}}
 			topics, _ := parseTopics(config)
 			s, err := openSession(config, topics, "")
 			if err != nil || s.lock == nil {
@@ -193,7 +194,7 @@ func TestATopicThatFitsSeveralFiltersIsSavedOnce(t *testing.T) {
 
 func TestTheQueueOfASessionWithOverlappingFiltersAndNoStateIsSavedOnce(t *testing.T) {
 	r := newRig(t, "json", "a/+/+/+", "a/{plant}/{line}/{device}/#", "a/{plant}/{line}/e")
-	r.config.ClientID, r.config.Names[deviceName] = "mine", "e"
+	r.config.ClientID, r.config.Names[bridge.DeviceName] = "mine", "e"
 	conn, err := net.Dial("tcp", r.broker.Address)
 	if err != nil {
 		t.Fatal(err)

@@ -1,6 +1,10 @@
 package mqtt
 
-import "time"
+import (
+	"time"
+
+	"shoal/internal/tools/bridge"
+)
 
 // An edge node sends what it has stored only after its birth, whose values are newer. So after a birth its live values
 // wait until historyPause has passed with no historical one, but no longer than holdAtMost, and only up to holdBytes in all.
@@ -33,20 +37,20 @@ func (h *hold) holdBack(node *edgeNode) *heldNode {
 }
 
 // add takes out.lines with the start of a metric's line appended, and ends that with a time. It passes the line on, or holds it.
-func (h *hold) add(out *batch, of *edgeSensor, lines []byte, nanos int64, isHistorical bool) {
-	lines = appendTime(lines, nanos)
+func (h *hold) add(out *bridge.Batch, of *edgeSensor, lines []byte, nanos int64, isHistorical bool) {
+	lines = bridge.AppendTime(lines, nanos)
 	switch held := h.holding[of.device.node]; {
 	case held == nil:
-		out.lines = lines
+		out.Lines = lines
 	case isHistorical:
 		// The history of a further outage is newer than some that are held.
 		for waiting := held.lines[of]; len(waiting) > 0 && waiting[0].nanos <= nanos; waiting = waiting[1:] {
 			lines, h.heldBytes, held.lines[of] = append(lines, waiting[0].text...), h.heldBytes-len(waiting[0].text), waiting[1:]
 		}
-		out.lines, held.lastHistory = lines, time.Now()
+		out.Lines, held.lastHistory = lines, time.Now()
 	default:
-		line := timedLine{string(lines[len(out.lines):]), nanos}
-		out.lines, h.heldBytes, held.lines[of] = lines[:len(out.lines)], h.heldBytes+len(line.text), append(held.lines[of], line)
+		line := timedLine{string(lines[len(out.Lines):]), nanos}
+		out.Lines, h.heldBytes, held.lines[of] = lines[:len(out.Lines)], h.heldBytes+len(line.text), append(held.lines[of], line)
 	}
 }
 
@@ -60,7 +64,7 @@ func (held *heldNode) awaitsBirth(node *edgeNode) bool {
 }
 
 // release passes on the lines that need wait no longer, or all of them. A device that has not followed its node's birth by then is stale.
-func (h *sparkplugHost) release(out func() *batch, all bool) {
+func (h *sparkplugHost) release(out func() *bridge.Batch, all bool) {
 	all = all || h.heldBytes > holdBytes
 	for node, held := range h.holding {
 		switch {
@@ -81,7 +85,7 @@ func (h *sparkplugHost) release(out func() *batch, all bool) {
 		for _, waiting := range held.lines {
 			b := out()
 			for _, line := range waiting {
-				b.lines, h.heldBytes = append(b.lines, line.text...), h.heldBytes-len(line.text)
+				b.Lines, h.heldBytes = append(b.Lines, line.text...), h.heldBytes-len(line.text)
 			}
 		}
 		delete(h.holding, node)

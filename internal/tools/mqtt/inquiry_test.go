@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shoal/internal/tests/tier"
+	"shoal/internal/tools/bridge"
 	"shoal/internal/tools/mqtt/mqtttest"
 )
 
@@ -21,12 +22,13 @@ func TestABrokerThatAllowsOnlyAListOfFiltersIsNotTakenForNATS(t *testing.T) {
 
 // isTakenForNATS asks a broker as a subscriber with one filter would.
 func isTakenForNATS(t *testing.T, address, filter string) bool {
-	config := Config{Broker: &url.URL{Scheme: "mqtt", Host: address}, ClientID: "mine", Format: "line", Topics: []string{filter}, Log: slog.New(slog.DiscardHandler)}
+	config := Config{Broker: &url.URL{Scheme: "mqtt", Host: address}, ClientID: "mine", Topics: []string{filter},
+		Settings: bridge.Settings{Format: "line", Log: slog.New(slog.DiscardHandler)}}
 	topics, err := parseTopics(&config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &subscriber{Config: config, session: new(session), poster: new(poster)}
+	s := &subscriber{Config: config, session: new(session), poster: new(bridge.Poster)}
 	s.topics = topics
 	for range mostInquiries + 1 {
 		c, err := s.connectBy(t.Context(), new(version3))

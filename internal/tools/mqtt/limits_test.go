@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"shoal/internal/tools/bridge"
 )
 
 const nowPasses = "this now passes: make it a plain test, and remove the known issue"
@@ -13,13 +15,13 @@ func TestAMessageIsSavedBehindAnyAmountOfDeferredLines(t *testing.T) {
 	r := newRig(t, "line", "+/+/+")
 	r.rows("SELECT shoal.limit_to_plants('broker', '{p}')::text")
 	topics, _ := parseTopics(&r.config)
-	s := &subscriber{poster: newPoster(&r.config), session: new(session), intake: intake{topics: topics, format: &lineFormat{topics: topics, precision: time.Nanosecond}}}
+	s := &subscriber{poster: bridge.NewPoster(&r.config.Settings), session: new(session), intake: intake{topics: topics, format: plainFormat{bridge.LineFormat{Precision: time.Nanosecond}, topics}}}
 	c := &connection{queue: newQueue(&s.intake)}
 	forbidden := `readings,plant=q note="` + strings.Repeat("x", 1000) + "\"\n"
-	for _, payload := range []string{strings.Repeat(forbidden, batchBytes/len(forbidden)+1), "readings a=1"} {
+	for _, payload := range []string{strings.Repeat(forbidden, bridge.BatchBytes/len(forbidden)+1), "readings a=1"} {
 		c.queue.add(&message{topic: "p/l/d", payload: []byte(payload)})
-		if _, err := s.saveNext(t.Context(), c, false); err != nil || !strings.Contains(s.poster.waitsFor, `plant "q"`) {
-			t.Fatalf("it waits for %q: %v", s.poster.waitsFor, err)
+		if _, err := s.saveNext(t.Context(), c, false); err != nil || !strings.Contains(s.poster.WaitsFor, `plant "q"`) {
+			t.Fatalf("it waits for %q: %v", s.poster.WaitsFor, err)
 		}
 	}
 	if r.rows(everything) == "" {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shoal/internal/tests/tier"
+	"shoal/internal/tools/bridge"
 	"shoal/internal/tools/mqtt/mqtttest"
 )
 
@@ -36,7 +37,7 @@ func TestAFilterIsKeptHoweverLongItsBrokerWithholdsItsQueue(t *testing.T) {
 
 func TestAMarkerIsAcknowledgedOnceAndOnlyWhenItIsSaved(t *testing.T) {
 	for isSavedFirst, want := range map[bool]string{true: "[[2] [1]]", false: "[[] [1 2]]"} {
-		q := newQueue(newJSONIntake(&Config{Table: "readings", Topics: []string{"+/+/+"}}))
+		q := newQueue(newJSONIntake(&Config{Topics: []string{"+/+/+"}, Settings: bridge.Settings{Table: "readings"}}))
 		q.marker.isWanted = true
 		for i, id := range []uint16{1, 2, 1} {
 			if _, isBack := q.timeMarker(&message{packetID: id}); isBack != (i == 2) {

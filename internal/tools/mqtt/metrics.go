@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"math"
 	"strings"
+
+	"shoal/internal/tools/bridge"
 )
 
 // metricContext is where some metrics come from, and where they go.
 type metricContext struct {
 	*message
-	out     *batch
+	out     *bridge.Batch
 	device  *edgeDevice
 	isBirth bool
 }
@@ -22,7 +24,7 @@ func (c *metricContext) refuse(name string, m *metric, cause error) {
 	if err != nil {
 		value = base64.StdEncoding.AppendEncode(nil, m.value.bytes[:min(len(m.value.bytes), 4096)])
 	}
-	c.out.refuse(c.message, fmt.Appendf(nil, "%.1100s at %d ms: %s", cmp.Or(name, fmt.Sprint("alias ", m.alias)), m.millis, value), cause)
+	c.out.Refuse(c.topic, fmt.Appendf(nil, "%.1100s at %d ms: %s", cmp.Or(name, fmt.Sprint("alias ", m.alias)), m.millis, value), cause)
 }
 
 // takeMetrics adds the metrics of a payload or, under a prefix, the members of a template. It reports whether births have named them all.
@@ -61,7 +63,7 @@ func (h *sparkplugHost) takeMetric(c *metricContext, name string, m *metric, dep
 	var err error
 	switch isInstance := m.value.id == metricTemplate || m.value.id == 0 && s.DataType == templateType; {
 	case m.isTransient || isControl(name):
-	case isInstance && depth < maxDepth:
+	case isInstance && depth < bridge.MaxDepth:
 		var members []metric
 		members, err = m.members()
 		isKnown = h.takeMetrics(c, name+"/", m, members, depth+1) && isKnown
@@ -84,8 +86,8 @@ func isControl(name string) bool {
 // takeValue adds a metric's reading. Of one that has no value, or one that cannot be saved, it adds only the quality.
 func (h *sparkplugHost) takeValue(c *metricContext, s *edgeSensor, m *metric, dataType uint64) (err error) {
 	if m.millis == 0 && c.retained {
-		return errRetained
-	} else if err := cmp.Or(c.device.keyErr, checkName(s.name), c.out.checkRoom()); err != nil {
+		return bridge.ErrRetained
+	} else if err := cmp.Or(c.device.keyErr, bridge.CheckName(s.name), c.out.CheckRoom()); err != nil {
 		return err
 	}
 	status, nanos := m.status(), cmp.Or(nanosOf(m.millis), c.arrived)
@@ -97,14 +99,14 @@ func (h *sparkplugHost) takeValue(c *metricContext, s *edgeSensor, m *metric, da
 		h.followStatus(c, s, m, nanos)
 	}
 	if hasValue {
-		line := appendTag(appendTag(append(c.out.lines, c.device.key...), "sensor", s.name), "quality", status)
+		line := bridge.AppendTag(bridge.AppendTag(append(c.out.Lines, c.device.key...), "sensor", s.name), "quality", status)
 		if line, err = m.appendValue(append(line, " value="...), dataType); err == nil {
 			h.add(c.out, s, line, nanos, m.isHistorical)
 			return nil
 		}
 	}
 	if status != "" {
-		h.add(c.out, s, appendStatus(append(c.out.lines, c.device.key...), s.name, status), nanos, m.isHistorical)
+		h.add(c.out, s, bridge.AppendStatus(append(c.out.Lines, c.device.key...), s.name, status), nanos, m.isHistorical)
 	}
 	return err
 }

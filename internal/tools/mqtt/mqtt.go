@@ -14,29 +14,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"shoal/internal/server/ingest"
-	"shoal/internal/values/types"
-)
-
-const (
-	retryPause = 500 * time.Millisecond
-	// stopWithin bounds how long a command that is told to stop tries to save what it holds.
-	stopWithin = 10 * time.Second
-	// reportEvery is how often the counts are logged, if they have changed.
-	reportEvery = 10 * time.Second
+	"shoal/internal/tools/bridge"
 )
 
 // Config is what to subscribe to, and where to save it.
 type Config struct {
+	bridge.Settings
 	// Broker has the scheme mqtt or mqtts, and may have a user and a password.
 	Broker    *url.URL
-	BrokerTLS TLS
+	BrokerTLS bridge.TLS
 	// ClientID names the session that the broker keeps. If it is empty, that is the last one with these topics.
 	ClientID string
 	// StateDir is the folder for what outlasts a run. If it is empty, nothing does.
@@ -45,40 +37,25 @@ type Config struct {
 	AllowsQoS0 bool
 	// Topics are filters, which may have placeholders as in "plants/{plant}/{line}/{device}".
 	Topics []string
-	// Format is json, line or sparkplug.
-	Format string
-	// Table is where JSON and Sparkplug go. Names has the plant, line and device of a message that gives none.
-	Table string
-	Names [4]string
-	// Precision is the unit of line protocol's timestamps. Zone is that of JSON's times that name none, or nil.
-	Precision time.Duration
-	Zone      *types.Zone
-	Keys      Keys
 	// HostID names the primary host to Sparkplug's edge nodes.
-	HostID  string
-	Cluster Cluster
-	Log     *slog.Logger
-}
-
-// Counts says what has become of the messages.
-type Counts struct {
-	// Saved and Rejected count readings. Refused counts the messages, or parts of them, that could not be read or saved.
-	// Missed counts the Sparkplug messages that are known never to have come. No other format shows what a broker has dropped.
-	Messages, Saved, Rejected, Refused, Missed int64
-}
-
-// String says nothing of missed messages unless some are known to be, since a broker drops those that overflow its queue and tells no one.
-func (c Counts) String() string {
-	var missed string
-	if c.Missed > 0 {
-		missed = fmt.Sprintf(", at least %d missed", c.Missed)
-	}
-	return fmt.Sprintf("%d messages received%s; %d readings saved, %d rejected; %d refused", c.Messages, missed, c.Saved, c.Rejected, c.Refused)
+	HostID string
 }
 
 // format turns messages into lines. The queue's lock is held during each call.
 type format interface {
-	decode(m *message, out *batch)
+	decode(m *message, out *bridge.Batch)
+}
+
+// plainFormat is JSON or line protocol, whose topics give names.
+type plainFormat struct {
+	bridge.Decoder
+	topics *topics
+}
+
+func (f plainFormat) decode(m *message, out *bridge.Batch) {
+	plain := bridge.Message{Topic: m.topic, Payload: m.payload, Source: f.topics.names(m.topic), Retained: m.retained, Arrived: m.arrived}
+	f.Decode(&plain, out)
+	m.countsFromArrival = plain.CountsFromArrival
 }
 
 // message is one that the broker has sent.
@@ -102,7 +79,7 @@ type message struct {
 type subscriber struct {
 	Config
 	intake
-	poster  *poster
+	poster  *bridge.Poster
 	session *session
 	// hasWorked says that the broker has taken the subscription once, so that a later refusal is no wrong setting.
 	hasWorked atomic.Bool
@@ -111,17 +88,17 @@ type subscriber struct {
 }
 
 // Run saves messages until ctx ends. It outlasts any outage of the broker or the cluster, and fails only for a setting that cannot work.
-func Run(ctx context.Context, config Config) (_ Counts, err error) {
-	s := &subscriber{Config: config, poster: newPoster(&config)}
+func Run(ctx context.Context, config Config) (_ bridge.Counts, err error) {
+	s := &subscriber{Config: config, poster: bridge.NewPoster(&config.Settings)}
 	if !slices.Contains([]string{"json", "line", "sparkplug"}, s.Format) {
-		return Counts{}, fmt.Errorf("--format is json, line or sparkplug, not %q", s.Format)
+		return bridge.Counts{}, fmt.Errorf("--format is json, line or sparkplug, not %q", s.Format)
 	}
 	if s.topics, err = parseTopics(&config); err != nil {
-		return Counts{}, err
-	} else if err := s.Keys.check(s.Format); err != nil {
-		return Counts{}, err
+		return bridge.Counts{}, err
+	} else if err := s.Keys.Check(s.Format); err != nil {
+		return bridge.Counts{}, err
 	}
-	destination, err := s.poster.check(ctx)
+	destination, err := s.poster.Check(ctx)
 	if err == nil {
 		s.session, err = openSession(&s.Config, s.topics, destination.Cluster)
 	}
@@ -130,9 +107,9 @@ func Run(ctx context.Context, config Config) (_ Counts, err error) {
 		err = s.begin(ctx, destination)
 	}
 	if ctx.Err() != nil {
-		return Counts{}, nil
+		return bridge.Counts{}, nil
 	}
-	for lastFailure := ""; err == nil && ctx.Err() == nil; pause(ctx, retryPause) {
+	for lastFailure := ""; err == nil && ctx.Err() == nil; bridge.Pause(ctx, bridge.RetryPause) {
 		c, failure := s.connect(ctx)
 		if failure == nil {
 			if err = s.serve(ctx, c); err != nil || ctx.Err() != nil {
@@ -141,20 +118,20 @@ func Run(ctx context.Context, config Config) (_ Counts, err error) {
 			lastFailure, failure = "", c.failure()
 		}
 		if errors.As(failure, new(refusal)) && !s.hasWorked.Load() {
-			return s.poster.counts, failure
+			return s.poster.Counts, failure
 		}
 		if failure.Error() != lastFailure && ctx.Err() == nil {
 			s.Log.Warn("trying the broker again", "broker", s.Broker.Redacted(), "error", failure)
 		}
 		lastFailure = failure.Error()
 	}
-	if err == nil && s.poster.waitsFor != "" {
-		err = fmt.Errorf("stopped before all was saved: %s", s.poster.waitsFor)
+	if err == nil && s.poster.WaitsFor != "" {
+		err = fmt.Errorf("stopped before all was saved: %s", s.poster.WaitsFor)
 	}
 	if err != nil && s.session != nil && s.host == nil {
 		err = fmt.Errorf("%w; the broker will send again what has QoS 1 and was not saved, to --client-id %s", err, s.ClientID)
 	}
-	return s.poster.counts, err
+	return s.poster.Counts, err
 }
 
 // begin takes up where the last run ended.
@@ -171,12 +148,12 @@ func (s *subscriber) begin(ctx context.Context, destination ingest.Destination) 
 	s.session.write(s.saved.files(true))
 	switch s.Format {
 	case "json":
-		format := newJSONFormat(&s.Config, s.topics)
-		s.format, s.memory = format, &format.memory
-		s.memory.recall(s.session)
-		return s.poster.shareClaims(ctx, s.memory.exchange)
+		format := bridge.NewJSONFormat(&s.Settings)
+		s.format, s.memory = plainFormat{format, s.topics}, &format.Memory
+		s.memory.Recall(s.session.read)
+		return s.poster.ShareClaims(ctx, s.memory.Exchange)
 	case "line":
-		s.format = &lineFormat{topics: s.topics, precision: s.Precision}
+		s.format = plainFormat{bridge.LineFormat{Precision: s.Precision}, s.topics}
 	default:
 		// Once the host is online, edge nodes hand over what they have stored.
 		if !destination.TakesNumbers {
@@ -184,10 +161,10 @@ func (s *subscriber) begin(ctx context.Context, destination ingest.Destination) 
 		}
 		s.host = newSparkplugHost(&s.Config, nil)
 		s.format, s.host.maxFuture = s.host, destination.MaxFuture
-		var stale batch
+		var stale bridge.Batch
 		s.host.recall(s.session, s.topics, &stale)
 		s.session.write(s.host.roster(true, true))
-		_, err := s.poster.save(ctx, &stale)
+		_, err := s.poster.Save(ctx, &stale)
 		return err
 	}
 	return nil
@@ -195,11 +172,11 @@ func (s *subscriber) begin(ctx context.Context, destination ingest.Destination) 
 
 // serve saves all that a connection brings.
 func (s *subscriber) serve(ctx context.Context, c *connection) (err error) {
-	defer func() { s.disconnect(c, err == nil && ctx.Err() != nil && s.poster.waitsFor == "") }()
+	defer func() { s.disconnect(c, err == nil && ctx.Err() != nil && s.poster.WaitsFor == "") }()
 	saving, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer giveUp()
 	defer context.AfterFunc(ctx, func() {
-		time.AfterFunc(stopWithin, giveUp)
+		time.AfterFunc(bridge.StopWithin, giveUp)
 		c.leave()
 	})()
 	defer func() {
@@ -229,42 +206,35 @@ func (s *subscriber) serve(ctx context.Context, c *connection) (err error) {
 
 // saveNext saves one batch, or tries the deferred lines again. isOver says that it has failed, or that no batch can follow.
 func (s *subscriber) saveNext(ctx context.Context, c *connection, isStopping bool) (isOver bool, _ error) {
-	if isStopping && s.host != nil && !s.poster.hasRoom() {
-		s.poster.abandon()
+	if isStopping && s.host != nil && !s.poster.HasRoom() {
+		s.poster.Abandon()
 	}
-	b, open := new(batch), true
-	if s.poster.hasRoom() {
+	b, open := new(parcel), true
+	if s.poster.HasRoom() {
 		b, open = c.queue.take(ctx)
 	}
-	s.session.write(c.queue.roster(s.poster.waitsFor == ""))
+	s.session.write(c.queue.roster(s.poster.WaitsFor == ""))
 	s.session.write(c.queue.memoryFiles(false))
 	if b == nil && !open {
 		return true, nil
 	}
 	if s.memory != nil {
-		if err := s.poster.shareClaims(ctx, c.queue.exchangeClaims); err != nil {
+		if err := s.poster.ShareClaims(ctx, c.queue.exchangeClaims); err != nil {
 			return true, err
 		}
 	}
-	b = cmp.Or(b, new(batch))
-	saved, err := s.poster.save(ctx, b)
+	b = cmp.Or(b, new(parcel))
+	saved, err := s.poster.Save(ctx, &b.Batch)
 	if err != nil {
 		return true, err
 	}
-	if c.acknowledge(saved); s.poster.waitsFor != "" {
+	if c.acknowledge(saved); s.poster.WaitsFor != "" {
 		b.unkept = nil
 	}
 	s.session.write(c.queue.noteSaved(b.unkept, false))
 	if c.isSubscribed.Load() {
 		s.session.settle(s.topics.subscribed)
 	}
-	s.poster.report()
+	s.poster.Report()
 	return false, nil
-}
-
-func pause(ctx context.Context, length time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(length):
-	}
 }

@@ -21,6 +21,7 @@ import (
 	"shoal/internal/server/lineproto"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tools/bridge"
 	"shoal/internal/tools/mqtt/mqtttest"
 	"shoal/internal/values/types"
 )
@@ -32,7 +33,7 @@ type rig struct {
 	cluster *nodetest.Cluster
 	config  Config
 	// stop ends the subscriber.
-	stop func() (Counts, error)
+	stop func() (bridge.Counts, error)
 }
 
 func newRig(t *testing.T, format string, topics ...string) *rig {
@@ -43,8 +44,9 @@ func newRig(t *testing.T, format string, topics ...string) *rig {
 func newRigThatWaits(t *testing.T, tableWait time.Duration, format string, topics ...string) *rig {
 	t.Parallel()
 	r := &rig{t: t, broker: mqtttest.Start(t), cluster: nodetest.Start(t, 3, func(c *node.Config) { c.TableWait = tableWait })}
-	r.config = Config{Broker: &url.URL{Scheme: "mqtt", Host: r.broker.Address}, Topics: topics, Format: format, Table: "readings", Precision: time.Nanosecond, HostID: "scada", StateDir: t.TempDir(),
-		Log: slog.New(slog.DiscardHandler), Cluster: Cluster{URLs: []string{r.cluster.HTTPURL(0)}, Token: r.rows("SELECT shoal.create_token('broker', 'ingest')")}}
+	r.config = Config{Broker: &url.URL{Scheme: "mqtt", Host: r.broker.Address}, Topics: topics, HostID: "scada", StateDir: t.TempDir(),
+		Settings: bridge.Settings{Format: format, Table: "readings", Precision: time.Nanosecond, Log: slog.New(slog.DiscardHandler),
+			Cluster: bridge.Cluster{URLs: []string{r.cluster.HTTPURL(0)}, Token: r.rows("SELECT shoal.create_token('broker', 'ingest')")}}}
 	return r
 }
 
@@ -77,13 +79,13 @@ func (r *rig) start() (err error) {
 			subscribed <- struct{}{}
 		}
 	}), nil))
-	var counts Counts
+	var counts bridge.Counts
 	var runErr error
 	go func() {
 		defer close(ended)
 		counts, runErr = Run(ctx, config)
 	}()
-	r.stop = sync.OnceValues(func() (Counts, error) {
+	r.stop = sync.OnceValues(func() (bridge.Counts, error) {
 		cancel()
 		<-ended
 		return counts, runErr
@@ -176,7 +178,7 @@ func TestJSONAsGatewaysSendIt(t *testing.T) {
 		"p 1/l/kepware Ch1.Tag 1 0 5", "p 1/l/kepware Ch1.Tag 1.quality 0 'true'", "p 1/l/kepware Ch1.Tag2 1 bad:6", "p 1/l/kepware Ch1.Tag2.quality 1 'false'",
 		"p 1/l/named a 0 1", "p 1/l/named b 0 2", "p 1/l/named device 0 'ESP32'", "p 1/l/named level 0 7", "p 1/l/named level.quality 0 '192'", "p 1/l/named line 0 230.5", "p 1/l/named quality 0 20",
 		"p 1/l/nested motor.bearing 1.25 bad:61", "p 1/l/nested motor.bearing.quality 1.25 'Bad'", "p 1/l/nested motor.rpm 0 900", "p 1/l/nested oil 0 3")
-	if counts, err := r.stop(); err != nil || counts != (Counts{Messages: 13, Saved: 21, Rejected: 3}) {
+	if counts, err := r.stop(); err != nil || counts != (bridge.Counts{Messages: 13, Saved: 21, Rejected: 3}) {
 		t.Errorf("got %+v, %v", counts, err)
 	}
 }
@@ -244,7 +246,7 @@ func TestANumberThatJSONLacksCostsOnlyItself(t *testing.T) {
 
 func TestLineProtocolGetsWhatItLacksFromItsTopic(t *testing.T) {
 	r := newRig(t, "line", "site/+/+", "own/#")
-	r.config.Precision, r.config.Names[plantName] = time.Second, "p"
+	r.config.Precision, r.config.Names[bridge.PlantName] = time.Second, "p"
 	client := r.mustStart()
 	client.Send("site/l/d", "# comment\r\nreadings a=1,note=\"two\nlines 5\" 1710324000\r\n\nreadings,device=e,axis=x\\ y a=2 1710324000\nreadings b=3")
 	client.Send("site/l/d", `readings note="open 1710324001`)
@@ -374,15 +376,15 @@ func FuzzFormats(f *testing.F) {
 	f.Add("p/l/d", "readings,a=b x=\"1\n2\" 5\nreadings y=1")
 	f.Add("spBv1.0/g/NBIRTH/n", payloadOf(0, 0, valueOf("a", 1, 12, text(metricString, "x"))))
 	f.Fuzz(func(t *testing.T, topic, payload string) {
-		config := &Config{Table: "readings", Topics: []string{"+/+/+"}}
+		config := &Config{Topics: []string{"+/+/+"}, Settings: bridge.Settings{Table: "readings"}}
 		topics, _ := parseTopics(config)
 		host := newSparkplugHost(config, func(*paho.Publish) {})
-		for _, each := range []format{newJSONFormat(config, topics), &lineFormat{topics, 1}, host} {
-			var out batch
+		for _, each := range []format{plainFormat{bridge.NewJSONFormat(&config.Settings), topics}, plainFormat{bridge.LineFormat{Precision: 1}, topics}, host} {
+			var out bridge.Batch
 			each.decode(&message{topic: topic, payload: []byte(payload), arrived: 1}, &out)
-			host.release(func() *batch { return &out }, true)
+			host.release(func() *bridge.Batch { return &out }, true)
 			// No message may run on into the next.
-			if lines := out.lines; lineproto.WholeEntries(append(lines, "m a=\"\n"...)) < len(lines) {
+			if lines := out.Lines; lineproto.WholeEntries(append(lines, "m a=\"\n"...)) < len(lines) {
 				t.Errorf("%q is not whole", lines)
 			}
 		}

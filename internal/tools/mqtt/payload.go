@@ -13,6 +13,8 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zlib"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"shoal/internal/tools/bridge"
 )
 
 // The numbers of the fields of Sparkplug B's messages that are read, from its specification.
@@ -239,7 +241,7 @@ func (m *metric) appendValue(dst []byte, dataType uint64) ([]byte, error) {
 	case metricBool:
 		return strconv.AppendBool(dst, number != 0), nil
 	case metricString:
-		return appendString(dst, string(m.value.bytes)), nil
+		return bridge.AppendString(dst, string(m.value.bytes)), nil
 	}
 	return dst, errors.New("bytes, arrays, files and data sets are no readings")
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"shoal/internal/tests/tier"
+	"shoal/internal/tools/bridge"
 )
 
 // proxy returns an address of the rig's cluster. intercept reports whether it has dealt with a post that has lines.
@@ -56,7 +57,7 @@ func TestAPostThatWaitedInAPausedNodeUndoesNoDeletion(t *testing.T) {
 				return true
 			}, nil)
 			r.config.Cluster.URLs = []string{paused, r.cluster.HTTPURL(1)}
-			if _, err := newPoster(&r.config).save(t.Context(), &batch{lines: []byte(c.lines)}); err != nil {
+			if _, err := bridge.NewPoster(&r.config.Settings).Save(t.Context(), &bridge.Batch{Lines: []byte(c.lines)}); err != nil {
 				t.Fatal(err)
 			}
 			r.cluster.Await(0, "", c.removal)
@@ -82,7 +83,7 @@ func TestANodeThatTellsNoStampGetsNoDeadline(t *testing.T) {
 		return nil
 	})
 	r.config.Cluster.URLs = []string{old}
-	if _, err := newPoster(&r.config).save(t.Context(), &batch{lines: []byte("readings,plant=p,line=l,device=d a=1 1710324000000000000\n")}); err != nil {
+	if _, err := bridge.NewPoster(&r.config.Settings).Save(t.Context(), &bridge.Batch{Lines: []byte("readings,plant=p,line=l,device=d a=1 1710324000000000000\n")}); err != nil {
 		t.Fatal(err)
 	}
 	r.await(everything, "p/l/d a 0 1")

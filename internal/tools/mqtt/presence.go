@@ -11,10 +11,12 @@ import (
 
 	"github.com/eclipse/paho.golang/paho"
 	"github.com/tidwall/gjson"
+
+	"shoal/internal/tools/bridge"
 )
 
 // The host goes offline once resignBytes wait, which leaves room for what is under way, and returns at returnBytes.
-const resignBytes, returnBytes = queueBytes / 2, batchBytes
+const resignBytes, returnBytes = queueBytes / 2, bridge.BatchBytes
 
 // answerTime is how long another host is given to say that it is online.
 const answerTime = 3 * time.Second

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shoal/internal/sql/claims"
+	"shoal/internal/tools/bridge"
 )
 
 const (
@@ -24,7 +25,7 @@ type intake struct {
 	// host is nil unless the format is Sparkplug.
 	host *sparkplugHost
 	// memory is nil unless it is JSON.
-	memory  *memory
+	memory  *bridge.Memory
 	repeats repeats
 	twins   twins
 	saved   lastSaved
@@ -34,11 +35,19 @@ type intake struct {
 	lastArrival int64
 }
 
+// parcel is a batch, and those of its messages that have QoS 0.
+type parcel struct {
+	bridge.Batch
+	unkept []trace
+}
+
+func (p *parcel) bytes() int { return p.Size() + 24*len(p.unkept) }
+
 // queue holds the batches of one connection. Any goroutine may use it.
 type queue struct {
 	mu sync.Mutex
 	*intake
-	batches []*batch
+	batches []*parcel
 	// isLost says that the connection has ended, and hasLeft that a message came too late.
 	closed, isLost, hasLeft bool
 	marker                  marker
@@ -61,9 +70,11 @@ func signal(changed chan struct{}) {
 	}
 }
 
-func (q *queue) lastLocked() *batch {
-	if len(q.batches) == 0 || q.batches[len(q.batches)-1].size() >= batchBytes {
-		q.batches = append(q.batches, new(batch))
+func (q *queue) lastLocked() *bridge.Batch { return &q.lastParcelLocked().Batch }
+
+func (q *queue) lastParcelLocked() *parcel {
+	if len(q.batches) == 0 || q.batches[len(q.batches)-1].bytes() >= bridge.BatchBytes {
+		q.batches = append(q.batches, new(parcel))
 	}
 	return q.batches[len(q.batches)-1]
 }
@@ -88,29 +99,29 @@ func (q *queue) add(m *message) bool {
 	if novelty == isCopy {
 		return false
 	}
-	b := q.lastLocked()
-	from := len(b.lines)
+	b := q.lastParcelLocked()
+	from := len(b.Lines)
 	var decoded trace
 	var mayBeSaved bool
 	if novelty != isRepeat && !q.topics.isUnwanted(m.topic) {
-		decoded, mayBeSaved = q.decodeLocked(m, b)
+		decoded, mayBeSaved = q.decodeLocked(m, &b.Batch)
 	}
 	if novelty == isDoubtful && !m.countsFromArrival {
 		// Its lines that have a time of their own are those of the other message.
-		b.keepOnly(from, m.arrived)
+		b.KeepOnly(from, m.arrived)
 	}
-	d := delivery{span: span{from, len(b.lines)}, packetID: m.packetID, isOwed: m.packetID != 0}
+	d := bridge.Delivery{Span: bridge.Span{From: from, To: len(b.Lines)}, PacketID: m.packetID, IsOwed: m.packetID != 0}
 	if mayBeSaved || m.countsFromArrival && novelty != isNew {
-		d.doubtful = anyTime
+		d.Doubtful = bridge.AnyTime
 	} else if novelty == isDoubtful || novelty == isTwin {
-		d.doubtful = m.arrived
+		d.Doubtful = m.arrived
 	}
 	if m.packetID != 0 {
-		b.deliveries = append(b.deliveries, d)
+		b.Deliveries = append(b.Deliveries, d)
 		q.repeats.noteDecoded(m.packetID, decoded)
 	} else if q.host == nil {
-		if d.doubtful != 0 {
-			b.deliveries = append(b.deliveries, d)
+		if d.Doubtful != 0 {
+			b.Deliveries = append(b.Deliveries, d)
 		}
 		b.unkept = append(b.unkept, decoded)
 	}
@@ -119,25 +130,25 @@ func (q *queue) add(m *message) bool {
 }
 
 // decodeLocked adds a message's lines to a batch, unless it is a retained one that has been saved. mayBeSaved says that this is in doubt.
-func (q *queue) decodeLocked(m *message, b *batch) (_ trace, mayBeSaved bool) {
-	decoded, from := trace{fingerprint: m.fingerprint(), isRetained: m.retained}, len(b.lines)
+func (q *queue) decodeLocked(m *message, b *bridge.Batch) (_ trace, mayBeSaved bool) {
+	decoded, from := trace{fingerprint: m.fingerprint(), isRetained: m.retained}, len(b.Lines)
 	if m.retained && q.saved.has(decoded.fingerprint) {
 		return decoded, false
 	}
 	before := *b
 	if m.excessBytes > 0 {
-		b.refuse(m, m.payload, fmt.Errorf("the message has %d MiB, and the limit is %d MiB", m.excessBytes>>20, mostPacketBytes>>20))
+		b.Refuse(m.topic, m.payload, fmt.Errorf("the message has %d MiB, and the limit is %d MiB", m.excessBytes>>20, mostPacketBytes>>20))
 	} else {
 		q.format.decode(m, b)
 	}
-	b.counts.Messages++
+	b.Counts.Messages++
 	if q.host != nil {
 		return decoded, false
 	}
 	decoded.isTimed = true
-	for _, entry := range b.entriesOf(span{from, len(b.lines)}) {
+	for _, entry := range b.EntriesOf(bridge.Span{From: from, To: len(b.Lines)}) {
 		// One wrong clock must not make all later messages look old.
-		if at := b.timeOf(entry); at == m.arrived || m.countsFromArrival {
+		if at := b.TimeOf(entry); at == m.arrived || m.countsFromArrival {
 			decoded.isTimed = false
 		} else if time.Duration(at-m.arrived) <= q.maxFuture {
 			decoded.time = max(decoded.time, at)
@@ -163,7 +174,7 @@ func (q *queue) forgetSession() {
 func (q *queue) record(subject string, problem error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.lastLocked().record(&message{topic: subject}, nil, problem)
+	q.lastLocked().Record(subject, nil, problem)
 }
 
 // noteAcknowledged takes messages that are saved, and returns those whose acknowledgements may be sent. The broker surely sends the others again.
@@ -241,8 +252,8 @@ func (q *queue) deliveries() (count int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, b := range q.batches {
-		for _, d := range b.deliveries {
-			if d.isOwed {
+		for _, d := range b.Deliveries {
+			if d.IsOwed {
 				count++
 			}
 		}
@@ -295,13 +306,13 @@ func (q *queue) roster(allSaved bool) map[string][]byte {
 func (q *queue) exchangeClaims(shared []claims.Claim) []claims.Claim {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.memory.exchange(shared)
+	return q.memory.Exchange(shared)
 }
 
 func (q *queue) memoryFiles(isLast bool) map[string][]byte {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.memory.files(isLast)
+	return q.memory.Files(isLast)
 }
 
 // size returns how much waits, beside the room that is set apart for births and deaths.
@@ -309,7 +320,7 @@ func (q *queue) size() (bytes int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, b := range q.batches {
-		bytes += b.size()
+		bytes += b.bytes()
 	}
 	if !q.closed && q.host != nil {
 		bytes += q.host.heldBytes - q.host.birthBytes
@@ -318,7 +329,7 @@ func (q *queue) size() (bytes int) {
 }
 
 // take returns the oldest batch, or nil if none comes within a tick. It reports whether more may be added.
-func (q *queue) take(ctx context.Context) (_ *batch, open bool) {
+func (q *queue) take(ctx context.Context) (_ *parcel, open bool) {
 	select {
 	case <-q.added:
 	case <-ctx.Done():

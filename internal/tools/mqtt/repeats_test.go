@@ -8,22 +8,23 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 
 	"shoal/internal/tests/tier"
+	"shoal/internal/tools/bridge"
 )
 
 func newJSONIntake(config *Config) *intake {
 	topics, _ := parseTopics(config)
-	return &intake{topics: topics, format: newJSONFormat(config, topics)}
+	return &intake{topics: topics, format: plainFormat{bridge.NewJSONFormat(&config.Settings), topics}}
 }
 
 func TestAMessageWithNoTimeIsStoredOnceIfItsIDIsReusedAndItsAcknowledgementLost(t *testing.T) {
 	r := newRig(t, "json", "+/+/+")
 	for fate, want := range map[string]string{"unsent": "2 saved", "unknown": "2 saved, and a repeat", "read": "3 saved"} {
-		shared, p := newJSONIntake(&r.config), newPoster(&r.config)
+		shared, p := newJSONIntake(&r.config), bridge.NewPoster(&r.config.Settings)
 		deliver := func(q *queue, payload string, isResent bool) []uint16 {
 			q.add(&message{topic: "p/l/" + fate, payload: []byte(payload), packetID: 1, isResent: isResent})
 			q.add(&message{topic: "p/l/other", payload: []byte(payload), packetID: 2})
 			b, _ := q.take(t.Context())
-			saved, err := p.save(t.Context(), b)
+			saved, err := p.Save(t.Context(), &b.Batch)
 			if err != nil || len(saved) != 2 {
 				t.Fatalf("%v are saved: %v", saved, err)
 			}
@@ -75,29 +76,29 @@ func TestAMessageThatIsResentUnderAnotherIDIsStoredOnce(t *testing.T) {
 }
 
 func TestAMessageThatComesByAnOldAndANewFilterIsStoredOnce(t *testing.T) {
-	q := newQueue(newJSONIntake(&Config{Table: "readings", Topics: []string{"+/+/+"}}))
+	q := newQueue(newJSONIntake(&Config{Topics: []string{"+/+/+"}, Settings: bridge.Settings{Table: "readings"}}))
 	q.expectTwins([]string{"#"})
 	for i, payload := range []string{`{"parts": 1}`, `{"parts": 1}`, sample(1), sample(1), `{"parts": 1}`} {
 		q.add(&message{topic: "p/l/d", payload: []byte(payload), packetID: uint16(1 + i)})
 	}
 	b, _ := q.take(t.Context())
-	for i, d := range b.deliveries {
-		if (d.doubtful != 0) != (i%2 == 1) || (d.doubtful == b.timeOf(d.span)) != (i == 1) || d.from == d.to {
-			t.Errorf("message %d has %q, in doubt: %t", i, b.text(d.span), d.doubtful != 0)
+	for i, d := range b.Deliveries {
+		if (d.Doubtful != 0) != (i%2 == 1) || (d.Doubtful == b.TimeOf(d.Span)) != (i == 1) || d.From == d.To {
+			t.Errorf("message %d has %q, in doubt: %t", i, b.Text(d.Span), d.Doubtful != 0)
 		}
 	}
 }
 
 func TestAMessageOfQoS0ThatComesByAnOldAndANewFilterIsStoredOnce(t *testing.T) {
-	q := newQueue(newJSONIntake(&Config{Table: "readings", Topics: []string{"+/+/+"}}))
+	q := newQueue(newJSONIntake(&Config{Topics: []string{"+/+/+"}, Settings: bridge.Settings{Table: "readings"}}))
 	q.expectTwins([]string{"p/#"})
 	for _, topic := range []string{"p/l/d", "p/l/d", "other/l/d", "other/l/d"} {
 		q.add(&message{topic: topic, payload: []byte(`{"parts": 1}`)})
 	}
 	b, _ := q.take(t.Context())
-	second := b.entries()[1]
-	if len(b.entries()) != 4 || len(b.deliveries) != 1 || b.deliveries[0] != (delivery{span: second, doubtful: b.timeOf(second)}) {
-		t.Errorf("of %q, these are in doubt: %v", b.lines, b.deliveries)
+	second := b.Entries()[1]
+	if len(b.Entries()) != 4 || len(b.Deliveries) != 1 || b.Deliveries[0] != (bridge.Delivery{Span: second, Doubtful: b.TimeOf(second)}) {
+		t.Errorf("of %q, these are in doubt: %v", b.Lines, b.Deliveries)
 	}
 }
 
@@ -126,7 +127,7 @@ func TestARetainedMessageThatOthersHaveFollowedBringsNoDeletedReadingBack(t *tes
 
 func TestAnOlderRetainedMessageIsKeptIfTheSessionMayNotHaveHadIt(t *testing.T) {
 	for name, m := range map[string]message{"queued": {mayBeQueued: true}, "resent": {isResent: true}, "of a new session": {}} {
-		q := newQueue(newJSONIntake(&Config{Table: "readings", Topics: []string{"+/+/+"}}))
+		q := newQueue(newJSONIntake(&Config{Topics: []string{"+/+/+"}, Settings: bridge.Settings{Table: "readings"}}))
 		q.add(&message{topic: "p/l/d", payload: []byte(sample(1)), packetID: 1})
 		q.noteAcknowledged([]uint16{1})
 		if q = newQueue(q.intake); !m.mayBeQueued && !m.isResent {
@@ -136,8 +137,8 @@ func TestAnOlderRetainedMessageIsKeptIfTheSessionMayNotHaveHadIt(t *testing.T) {
 		for i := range 2 {
 			m.topic, m.payload, m.retained, m.packetID = "p/l/d", []byte(sample(-i)), true, uint16(2+i)
 			q.add(&m)
-			if b, _ := q.take(t.Context()); len(b.lines) == 0 || (b.deliveries[0].doubtful == anyTime) != (i == 0) {
-				t.Errorf("message %d that is %s gives %q and %v", i, name, b.lines, b.deliveries)
+			if b, _ := q.take(t.Context()); len(b.Lines) == 0 || (b.Deliveries[0].Doubtful == bridge.AnyTime) != (i == 0) {
+				t.Errorf("message %d that is %s gives %q and %v", i, name, b.Lines, b.Deliveries)
 			}
 		}
 	}
@@ -182,8 +183,8 @@ func TestARetainedMessageThatTheSessionNeverHadIsKept(t *testing.T) {
 }
 
 func TestOnlyAMessageThatWasSavedIsDoubtedAtItsTopicsNewestTime(t *testing.T) {
-	for sensor, want := range map[string]int64{"a": anyTime, "b": anyTime, "new": 0} {
-		q := newQueue(newJSONIntake(&Config{Table: "readings", Topics: []string{"+/+/+"}}))
+	for sensor, want := range map[string]int64{"a": bridge.AnyTime, "b": bridge.AnyTime, "new": 0} {
+		q := newQueue(newJSONIntake(&Config{Topics: []string{"+/+/+"}, Settings: bridge.Settings{Table: "readings"}}))
 		of := func(sensor string) []byte { return []byte(`{"ts": 1710324000, "` + sensor + `": 1}`) }
 		for i, earlier := range []string{"a", "b", "c"} {
 			q.add(&message{topic: "p/l/d", payload: of(earlier), packetID: uint16(1 + i)})
@@ -191,8 +192,8 @@ func TestOnlyAMessageThatWasSavedIsDoubtedAtItsTopicsNewestTime(t *testing.T) {
 		q.noteAcknowledged([]uint16{1, 2, 3})
 		q = newQueue(q.intake)
 		q.add(&message{topic: "p/l/d", payload: of(sensor), packetID: 4, retained: true, mayBeQueued: true})
-		if b, _ := q.take(t.Context()); len(b.lines) == 0 || b.deliveries[0].doubtful != want {
-			t.Errorf("%s gives %q and %v", sensor, b.lines, b.deliveries)
+		if b, _ := q.take(t.Context()); len(b.Lines) == 0 || b.Deliveries[0].Doubtful != want {
+			t.Errorf("%s gives %q and %v", sensor, b.Lines, b.Deliveries)
 		}
 	}
 }

@@ -3,6 +3,8 @@ package mqtt
 import (
 	"bytes"
 	"encoding/json"
+
+	"shoal/internal/tools/bridge"
 )
 
 // The roster lets a run mark as stale the sensors that the one before it left alive. It is written before the lines that it knows of are posted.
@@ -69,7 +71,7 @@ func (n *edgeNode) listDevices() []byte {
 }
 
 // recall takes over the nodes of the last run. Any of them may have died since.
-func (h *sparkplugHost) recall(from *session, t *topics, out *batch) {
+func (h *sparkplugHost) recall(from *session, t *topics, out *bridge.Batch) {
 	var nodes map[string]listedNode
 	if from.lock == nil || !from.isSameCluster || !from.read(rosterFile, &nodes) {
 		return

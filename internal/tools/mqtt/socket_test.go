@@ -10,6 +10,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"shoal/internal/tests/tier"
+	"shoal/internal/tools/bridge"
 )
 
 func TestAMessageThatIsTooLargeToReadIsRecordedAndCostsOnlyItself(t *testing.T) {
@@ -54,7 +55,7 @@ func TestABrokerThatIsBusyAtTheStartIsTriedAgain(t *testing.T) {
 }
 
 func TestNothingIsSaidOfMissedMessagesUnlessSomeAreKnown(t *testing.T) {
-	if none, some := (Counts{Messages: 1000}).String(), (Counts{Missed: 3}).String(); strings.Contains(none, "missed") || !strings.Contains(some, "at least 3 missed") {
+	if none, some := (bridge.Counts{Messages: 1000}).String(), (bridge.Counts{Missed: 3}).String(); strings.Contains(none, "missed") || !strings.Contains(some, "at least 3 missed") {
 		t.Errorf("got %q and %q", none, some)
 	}
 }

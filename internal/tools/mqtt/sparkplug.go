@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/paho"
+
+	"shoal/internal/tools/bridge"
 )
 
 const (
@@ -77,12 +79,12 @@ func (h *sparkplugHost) connect(publish func(*paho.Publish)) {
 }
 
 // disconnect marks all sensors as stale, since a death would go unseen.
-func (h *sparkplugHost) disconnect(out func() *batch, isLost bool) {
+func (h *sparkplugHost) disconnect(out func() *bridge.Batch, isLost bool) {
 	for _, node := range h.nodes {
 		if node.isStale {
 			continue
 		} else if isLost {
-			out().record(&message{topic: node.topic("NDATA")}, nil, errors.New("a gap: the connection to the broker was lost, and with it any messages that were under way"))
+			out().Record(node.topic("NDATA"), nil, errors.New("a gap: the connection to the broker was lost, and with it any messages that were under way"))
 		}
 		h.buryNode(out(), node)
 		node.doubt(mayHaveMissedBirth)
@@ -91,7 +93,7 @@ func (h *sparkplugHost) disconnect(out func() *batch, isLost bool) {
 }
 
 // tend does what falls due with time.
-func (h *sparkplugHost) tend(out func() *batch) {
+func (h *sparkplugHost) tend(out func() *bridge.Batch) {
 	h.release(out, false)
 	if !h.callAt.IsZero() && time.Now().After(h.callAt) {
 		h.callAt = time.Time{}
@@ -123,17 +125,17 @@ func (h *sparkplugHost) device(group, nodeID, deviceID string) *edgeDevice {
 	device := node.devices[deviceID]
 	if device == nil {
 		names := [4]string{group, nodeID, cmp.Or(deviceID, nodeID)}
-		if plant := h.Names[plantName]; plant != "" {
-			names[plantName], names[lineName] = plant, group+"/"+nodeID
+		if plant := h.Names[bridge.PlantName]; plant != "" {
+			names[bridge.PlantName], names[bridge.LineName] = plant, group+"/"+nodeID
 		}
 		device = &edgeDevice{node: node, sensors: map[string]*edgeSensor{}}
-		device.key, device.keyErr = appendKey(nil, h.Table, &names)
+		device.key, device.keyErr = bridge.AppendKey(nil, h.Table, &names)
 		node.devices[deviceID] = device
 	}
 	return device
 }
 
-func (h *sparkplugHost) decode(m *message, out *batch) {
+func (h *sparkplugHost) decode(m *message, out *bridge.Batch) {
 	levels := append(strings.Split(m.topic, "/"), "")
 	if len(levels) > 2 && (levels[1] == "STATE" || levels[2] == "NCMD" || levels[2] == "DCMD") || levels[0] == "STATE" {
 		return
@@ -145,7 +147,7 @@ func (h *sparkplugHost) decode(m *message, out *batch) {
 		}
 	}
 	if err != nil {
-		out.refuse(m, base64.StdEncoding.AppendEncode(nil, m.payload[:min(len(m.payload), 4096)]), err)
+		out.Refuse(m.topic, base64.StdEncoding.AppendEncode(nil, m.payload[:min(len(m.payload), 4096)]), err)
 	}
 }
 
@@ -189,8 +191,8 @@ func (h *sparkplugHost) checkSequence(c *metricContext) {
 		return
 	}
 	missed := (p.seq - node.next) % 256
-	c.out.counts.Missed += int64(missed)
-	c.out.record(c.message, nil, fmt.Errorf("a gap: %d messages of the edge node are missing before the one with the sequence number %d", missed, p.seq))
+	c.out.Counts.Missed += int64(missed)
+	c.out.Record(c.topic, nil, fmt.Errorf("a gap: %d messages of the edge node are missing before the one with the sequence number %d", missed, p.seq))
 	// A node's birth starts the numbers again from its own 0, and anything may have happened while the host was away.
 	const longGap = 32
 	if p.seq < node.next && p.seq > 0 && missed >= longGap || node.isStale {
@@ -235,7 +237,7 @@ func (h *sparkplugHost) takeNodeDeath(c *metricContext) {
 // takeDeath dates it by the node's last message. A will says nothing of when the node died, and what that stores starts there.
 func (h *sparkplugHost) takeDeath(c *metricContext, device *edgeDevice) {
 	if len(device.sensors) == 0 && !device.isDead && !device.node.isBorn {
-		c.out.record(c.message, nil, errors.New("a death whose birth is not known: no metric could be marked as STALE"))
+		c.out.Record(c.topic, nil, errors.New("a death whose birth is not known: no metric could be marked as STALE"))
 	}
 	h.bury(c.out, device)
 	device.aliases, device.isDead = nil, true

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"shoal/internal/tests/tier"
+	"shoal/internal/tools/bridge"
 	"shoal/internal/tools/mqtt/mqtttest"
 )
 
@@ -105,7 +106,7 @@ func TestThePrimaryHostAsksForBirthsAndCountsGaps(t *testing.T) {
 }
 
 func TestABirthWaitsForTheHistoryThatFollowsIt(t *testing.T) {
-	host, out := newSparkplugHost(&Config{Table: "readings"}, nil), new(batch)
+	host, out := newSparkplugHost(&Config{Settings: bridge.Settings{Table: "readings"}}, nil), new(bridge.Batch)
 	send := func(kind, payload string) {
 		host.decode(&message{topic: "spBv1.0/g/" + kind + "/n", payload: []byte(payload), arrived: 1710324100e9}, out)
 	}
@@ -115,16 +116,16 @@ func TestABirthWaitsForTheHistoryThatFollowsIt(t *testing.T) {
 	line := func(second int) string {
 		return fmt.Sprintf("readings,plant=g,line=n,device=n,sensor=a value=%di %d000000000\n", second, 1710324000+second)
 	}
-	if string(out.lines) != line(1) {
-		t.Errorf("at once: %s", out.lines)
+	if string(out.Lines) != line(1) {
+		t.Errorf("at once: %s", out.Lines)
 	}
 	for _, held := range host.holding {
 		held.lastHistory = held.lastHistory.Add(-2 * historyPause)
 	}
 	const alive = `readings,plant=g,line=n,device=n,sensor=a.quality value="192" 1710324060000001000` + "\n"
-	later := new(batch)
-	if host.release(func() *batch { return later }, false); string(later.lines) != alive+line(60)+line(61) || host.heldBytes != 0 {
-		t.Errorf("later: %s", later.lines)
+	later := new(bridge.Batch)
+	if host.release(func() *bridge.Batch { return later }, false); string(later.Lines) != alive+line(60)+line(61) || host.heldBytes != 0 {
+		t.Errorf("later: %s", later.Lines)
 	}
 }
 

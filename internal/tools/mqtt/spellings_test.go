@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"net/url"
 	"testing"
+
+	"shoal/internal/tools/bridge"
 )
 
 func TestABrokerKeepsItsStateUnderAnySpelling(t *testing.T) {
@@ -16,7 +18,7 @@ func TestABrokerKeepsItsStateUnderAnySpelling(t *testing.T) {
 		{"mqtt://localhost:1884", false}, {"mqtt://127.0.0.2", false}, {"mqtts://localhost", false}, {"ssl://127.0.0.1:8883", true},
 	} {
 		broker, _ := url.Parse(run.broker)
-		config := &Config{Broker: broker, Topics: []string{"#"}, StateDir: dir, Log: slog.New(slog.DiscardHandler)}
+		config := &Config{Broker: broker, Topics: []string{"#"}, StateDir: dir, Settings: bridge.Settings{Log: slog.New(slog.DiscardHandler)}}
 		topics, _ := parseTopics(config)
 		s, err := openSession(config, topics, "")
 		if err != nil || (s.Settled != nil) != run.isKnown {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"strings"
 	"time"
+
+	"shoal/internal/tools/bridge"
 )
 
 // A sensor's newest status is what its node last said of it, or STALE while the host cannot hear that node.
@@ -40,19 +42,19 @@ func (h *sparkplugHost) sensor(device *edgeDevice, name string) *edgeSensor {
 }
 
 // mark gives a sensor a status just after a time, and after all its others. That is no whole millisecond, so it belongs to no value.
-func (h *sparkplugHost) mark(out *batch, s *edgeSensor, status string, after int64) {
+func (h *sparkplugHost) mark(out *bridge.Batch, s *edgeSensor, status string, after int64) {
 	s.status, s.statusAt = status, max(s.statusAt, after)+microsecond
 	s.device.node.markedAt = max(s.device.node.markedAt, s.statusAt)
-	h.add(out, s, appendStatus(append(out.lines, s.device.key...), s.name, status), s.statusAt, false)
+	h.add(out, s, bridge.AppendStatus(append(out.Lines, s.device.key...), s.name, status), s.statusAt, false)
 }
 
-func (h *sparkplugHost) markStale(out *batch, s *edgeSensor, after int64) {
+func (h *sparkplugHost) markStale(out *bridge.Batch, s *edgeSensor, after int64) {
 	if s.IsSaved && s.status != staleStatus {
 		h.mark(out, s, staleStatus, after)
 	}
 }
 
-func (h *sparkplugHost) bury(out *batch, device *edgeDevice) {
+func (h *sparkplugHost) bury(out *bridge.Batch, device *edgeDevice) {
 	h.giveUpOnBirth(out, device)
 	for _, s := range device.sensors {
 		h.markStale(out, s, cmp.Or(device.unbornSince, device.node.heardAt))
@@ -60,7 +62,7 @@ func (h *sparkplugHost) bury(out *batch, device *edgeDevice) {
 	device.unbornSince = 0
 }
 
-func (h *sparkplugHost) buryNode(out *batch, node *edgeNode) {
+func (h *sparkplugHost) buryNode(out *bridge.Batch, node *edgeNode) {
 	for _, device := range node.devices {
 		h.bury(out, device)
 	}

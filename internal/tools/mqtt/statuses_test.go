@@ -13,12 +13,14 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/paho"
+
+	"shoal/internal/tools/bridge"
 )
 
 // hostRig is a host whose lines are judged as a cluster would: newest has the last of each sensor that is neither late nor future.
 type hostRig struct {
 	*sparkplugHost
-	out    batch
+	out    bridge.Batch
 	newest map[string]string
 	times  map[string]int64
 	now    int64
@@ -31,7 +33,7 @@ func newHostRig() *hostRig {
 }
 
 func (r *hostRig) restart() {
-	r.sparkplugHost = newSparkplugHost(&Config{Table: "readings"}, func(*paho.Publish) {})
+	r.sparkplugHost = newSparkplugHost(&Config{Settings: bridge.Settings{Table: "readings"}}, func(*paho.Publish) {})
 	r.maxFuture = 5 * time.Minute
 }
 
@@ -43,18 +45,18 @@ func (r *hostRig) send(topic, payload string) {
 var sensorAndValue = regexp.MustCompile(`sensor=([^ ,]+)(?:,quality=(.+))? value="?([^"]*)"? \d+\n`)
 
 func (r *hostRig) save() {
-	r.release(func() *batch { return &r.out }, true)
-	entries := r.out.entries()
-	slices.SortStableFunc(entries, func(a, b span) int { return cmp.Compare(r.out.timeOf(a), r.out.timeOf(b)) })
+	r.release(func() *bridge.Batch { return &r.out }, true)
+	entries := r.out.Entries()
+	slices.SortStableFunc(entries, func(a, b bridge.Span) int { return cmp.Compare(r.out.TimeOf(a), r.out.TimeOf(b)) })
 	for _, entry := range entries {
-		found, at := sensorAndValue.FindStringSubmatch(string(r.out.text(entry))), r.out.timeOf(entry)
+		found, at := sensorAndValue.FindStringSubmatch(string(r.out.Text(entry))), r.out.TimeOf(entry)
 		for sensor, value := range map[string]string{found[1]: found[3], found[1] + ".quality": strings.ReplaceAll(found[2], `\`, "")} {
 			if value != "" && at > r.times[sensor] && r.timely(at, r.now) != 0 {
 				r.newest[sensor], r.times[sensor] = value, at
 			}
 		}
 	}
-	r.out.lines = nil
+	r.out.Lines = nil
 }
 
 func judged(code int) string {
@@ -115,14 +117,15 @@ func TestAnAliasIsNotTrustedAcrossABirthThatWasMissed(t *testing.T) {
 			r.send("NBIRTH/n", payloadOf(3, 0, valueOf("other", 1, 3, ""), valueOf("b", 2, 3, "")))
 		}
 		r.save()
-		if got := fmt.Sprint(r.newest["a"], " ", r.newest["b"], " ", r.out.counts.Refused); got != want || r.heldBytes != 0 {
+		if got := fmt.Sprint(r.newest["a"], " ", r.newest["b"], " ", r.out.Counts.Refused); got != want || r.heldBytes != 0 {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	}
 }
 
 func TestTheNextRunMarksWhatAKilledOneLeftAlive(t *testing.T) {
-	config := &Config{Broker: &url.URL{Host: "broker"}, Format: "sparkplug", Topics: []string{"spBv1.0/#"}, HostID: "h", StateDir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
+	config := &Config{Broker: &url.URL{Host: "broker"}, Topics: []string{"spBv1.0/#"}, HostID: "h", StateDir: t.TempDir(),
+		Settings: bridge.Settings{Format: "sparkplug", Log: slog.New(slog.DiscardHandler)}}
 	topics, _ := parseTopics(config)
 	r := newHostRig()
 	run := func(cluster string, work func()) (marked int) {
@@ -133,7 +136,7 @@ func TestTheNextRunMarksWhatAKilledOneLeftAlive(t *testing.T) {
 		defer s.close()
 		r.restart()
 		r.recall(s, topics, &r.out)
-		marked = len(r.out.entries())
+		marked = len(r.out.Entries())
 		work()
 		r.save()
 		s.write(r.roster(true, true))
@@ -142,13 +145,13 @@ func TestTheNextRunMarksWhatAKilledOneLeftAlive(t *testing.T) {
 	}
 	live := func() { r.send("NBIRTH/n", payloadOf(0, 0, valueOf("a", 1, 10, double(1)+judged(192)))) }
 	run("one", live)
-	if marked := run("one", func() { r.send("NDEATH/n", bdSeq(0)) }); marked != 1 || r.newest["a.quality"] != "STALE" || len(r.out.refused) > 0 {
-		t.Errorf("got %v and %v", r.newest, r.out.refused)
+	if marked := run("one", func() { r.send("NDEATH/n", bdSeq(0)) }); marked != 1 || r.newest["a.quality"] != "STALE" || len(r.out.Refused) > 0 {
+		t.Errorf("got %v and %v", r.newest, r.out.Refused)
 	}
 	if marked := run("one", live); marked != 0 || r.newest["a.quality"] != "192" {
 		t.Errorf("%d were marked again, which gave %v", marked, r.newest)
 	}
-	if marked := run("another", func() { r.send("NDEATH/n", bdSeq(0)) }); marked != 0 || len(r.out.refused) != 1 {
-		t.Errorf("in another cluster, %d were marked, and %v recorded", marked, r.out.refused)
+	if marked := run("another", func() { r.send("NDEATH/n", bdSeq(0)) }); marked != 0 || len(r.out.Refused) != 1 {
+		t.Errorf("in another cluster, %d were marked, and %v recorded", marked, r.out.Refused)
 	}
 }

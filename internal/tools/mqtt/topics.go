@@ -1,17 +1,14 @@
 package mqtt
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"shoal/internal/tools/bridge"
 	"shoal/internal/tools/naming"
 )
-
-// The positions of names in naming.Parts.
-const plantName, lineName, deviceName, sensorName = 0, 1, 2, 3
 
 // knownTopics bounds how many topics' names are remembered.
 const knownTopics = 200_000
@@ -26,11 +23,11 @@ type topics struct {
 	// patterns holds that of each filter, or nil if it has no placeholders.
 	patterns []*naming.Pattern
 	defaults [4]string
-	known    map[string]*topicNames
+	known    map[string]*bridge.Source
 }
 
 func parseTopics(config *Config) (*topics, error) {
-	t := &topics{defaults: config.Names, known: map[string]*topicNames{}}
+	t := &topics{defaults: config.Names, known: map[string]*bridge.Source{}}
 	for _, topic := range config.Topics {
 		levels, shape := strings.Split(topic, "/"), strings.Split(topic, "/")
 		for i, level := range levels {
@@ -77,25 +74,13 @@ func (t *topics) isUnwanted(topic string) bool {
 	return len(t.subscribed) < len(t.wanted) && !fitsAny(t.wanted, topic) && fitsAny(t.subscribed, topic)
 }
 
-// topicNames holds the names of a topic's readings. Those that the topic does not give are the defaults, and may be empty.
-type topicNames struct {
-	names [4]string
-	// isGiven marks those that it gives. byWildcards says that it does so with no placeholders.
-	isGiven     [4]bool
-	byWildcards bool
-	// spare joins the levels under wildcards that give no name. They name a value that has no other.
-	spare string
-	// clock is its sender's.
-	clock *localClock
-}
-
-func (t *topics) names(topic string) *topicNames {
+func (t *topics) names(topic string) *bridge.Source {
 	if names, known := t.known[topic]; known {
 		return names
 	} else if len(t.known) == knownTopics {
 		clear(t.known)
 	}
-	found, names, levels := &topicNames{clock: new(localClock)}, [4]string{}, strings.Split(topic, "/")
+	found, names, levels := &bridge.Source{}, [4]string{}, strings.Split(topic, "/")
 	for i, filter := range t.filters {
 		open, fits := wildLevels(strings.Split(filter, "/"), levels)
 		if !fits {
@@ -105,31 +90,29 @@ func (t *topics) names(topic string) *topicNames {
 			// A last # or {sensor} may stand for no level. No topic has a NUL.
 			if names, fits = t.patterns[i].Split(topic, names); !fits && strings.HasSuffix(filter, "#") {
 				names, fits = t.patterns[i].Split(topic+"/\x00", names)
-				names[sensorName] = strings.TrimSuffix(names[sensorName], "\x00")
+				names[bridge.SensorName] = strings.TrimSuffix(names[bridge.SensorName], "\x00")
 			}
 			if fits {
-				found.spare = spareLevels(t.written[i], levels)
+				found.Spare = spareLevels(t.written[i], levels)
 			}
 		} else {
 			// Wildcards stand for the names that no flag gives, if there are just as many. One more + is the sensor.
-			lacking := slices.DeleteFunc([]int{plantName, lineName, deviceName}, func(part int) bool { return t.defaults[part] != "" })
+			lacking := slices.DeleteFunc([]int{bridge.PlantName, bridge.LineName, bridge.DeviceName}, func(part int) bool { return t.defaults[part] != "" })
 			if strings.Count(filter, "+") == len(lacking)+1 {
-				lacking = append(lacking, sensorName)
+				lacking = append(lacking, bridge.SensorName)
 			}
 			for i := 0; i < len(open) && len(open) == len(lacking); i++ {
-				names[lacking[i]], found.byWildcards = open[i], true
+				names[lacking[i]], found.ByWildcards = open[i], true
 			}
 			if len(lacking) == 0 {
-				found.spare = strings.Join(open, "/")
+				found.Spare = strings.Join(open, "/")
 			}
 		}
 		if fits {
 			break
 		}
 	}
-	for part, name := range names {
-		found.names[part], found.isGiven[part] = cmp.Or(name, t.defaults[part]), name != ""
-	}
+	found.Give(names, t.defaults)
 	t.known[topic] = found
 	return found
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"shoal/internal/tests/tier"
+	"shoal/internal/tools/bridge"
 	"shoal/internal/tools/mqtt/mqtttest"
 )
 
@@ -15,9 +16,10 @@ func TestPahoKeepsNoMessageThatItHasHandedOver(t *testing.T) {
 	tier.NoRace(t)
 	const messages, size = 100, 1 << 20
 	broker := mqtttest.Start(t)
-	s := &subscriber{Config: Config{Broker: &url.URL{Scheme: "mqtt", Host: broker.Address}, ClientID: "mine", Topics: []string{"#"}, Log: slog.New(slog.DiscardHandler)}, session: new(session), poster: new(poster)}
+	s := &subscriber{Config: Config{Broker: &url.URL{Scheme: "mqtt", Host: broker.Address}, ClientID: "mine", Topics: []string{"#"},
+		Settings: bridge.Settings{Log: slog.New(slog.DiscardHandler)}}, session: new(session), poster: new(bridge.Poster)}
 	s.topics, _ = parseTopics(&s.Config)
-	s.format = &lineFormat{topics: s.topics}
+	s.format = plainFormat{bridge.LineFormat{}, s.topics}
 	c, err := s.connectBy(t.Context(), new(version3))
 	if err == nil {
 		defer c.close()
@@ -35,11 +37,11 @@ func TestPahoKeepsNoMessageThatItHasHandedOver(t *testing.T) {
 	client, before := broker.Connect(nil), heap()
 	for range messages {
 		client.Send("t", strings.Repeat("#", size))
-		var b *batch
+		var b *parcel
 		for open := true; b == nil && open; {
 			b, open = c.queue.take(t.Context())
 		}
-		saved, _ := b.without(nil)
+		saved, _ := b.Without(nil)
 		c.acknowledge(saved)
 	}
 	if grown := heap() - before; grown > messages*size/2 {

@@ -19,7 +19,8 @@ var placeholder = regexp.MustCompile(`\{[^{}]*\}|\*`)
 type Pattern struct {
 	shape *regexp.Regexp
 	// parts holds the position in Parts of each group of shape.
-	parts []int
+	parts     []int
+	isLiteral bool
 }
 
 // Parse reads a pattern. Each placeholder takes as little as it can, so the last takes the rest.
@@ -42,12 +43,22 @@ func Parse(text string) (*Pattern, error) {
 		end = at[1]
 	}
 	var err error
+	p.isLiteral = end == 0
 	p.shape, err = regexp.Compile(shape + regexp.QuoteMeta(text[end:]) + "$")
 	return p, err
 }
 
 // Gives reports whether the pattern, which may be nil, has a placeholder for one of Parts.
 func (p *Pattern) Gives(part int) bool { return p != nil && slices.Contains(p.parts, part) }
+
+// Fits reports whether a name has the pattern's shape.
+func (p *Pattern) Fits(name string) bool { return p.shape.MatchString(name) }
+
+// IsLiteral reports whether only one name fits.
+func (p *Pattern) IsLiteral() bool { return p.isLiteral }
+
+// Regexp returns an expression that matches the names which fit.
+func (p *Pattern) Regexp() string { return p.shape.String() }
 
 // Split returns names with the parts that the pattern finds in a name. Those of a repeated placeholder are joined by slashes.
 func (p *Pattern) Split(name string, names [4]string) (_ [4]string, fits bool) {

@@ -1,4 +1,4 @@
-package mqtt
+package bridge
 
 import (
 	"bytes"
@@ -13,8 +13,8 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-// maxDepth bounds the nesting of objects. Each level reads its text again.
-const maxDepth = 16
+// MaxDepth bounds the nesting of objects. Each level reads its text again.
+const MaxDepth = 16
 
 var (
 	// bareWords is a state such as ON, which devices publish with no quotes.
@@ -23,29 +23,30 @@ var (
 	nonFinite = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|-?\b(?:NaN|nan|Infinity|inf)\b`)
 )
 
-// jsonFormat takes each number, truth or string of a message for a reading, named by its path, unless its key gives a name, a time or a status.
+// JSONFormat takes each number, truth or string of a message for a reading, named by its path, unless its key gives a name, a time or a status.
 // Readings that can be read in two ways are set aside: see doubts.go.
-type jsonFormat struct {
-	*Config
-	topics *topics
-	memory memory
+type JSONFormat struct {
+	*Settings
+	Memory Memory
 	words  map[string]*word
 	// verdicts holds what some statuses have been found to mean.
 	verdicts map[string]verdict
 	noted    notedDoubts
+	lastKey  lineKey
 	// members has room for those of the object that is being read at each depth.
-	members [maxDepth + 1][]member
+	members [MaxDepth + 1][]member
 	decoding
 }
 
-func newJSONFormat(config *Config, topics *topics) *jsonFormat {
-	return &jsonFormat{Config: config, topics: topics, memory: newMemory()}
+// NewJSONFormat returns one that remembers nothing yet.
+func NewJSONFormat(config *Settings) *JSONFormat {
+	return &JSONFormat{Settings: config, Memory: newMemory()}
 }
 
 // decoding is the state of one message.
 type decoding struct {
-	m   *message
-	out *batch
+	m   *Message
+	out *Batch
 	// doubts has the first of each reason for which readings were set aside.
 	doubts [doubtReasons]*doubt
 	// mayBeTime is a key that is not known to give the time, and may. untimed counts the other readings that got the time of arrival.
@@ -57,7 +58,7 @@ type decoding struct {
 
 // scope is what an object says of the readings in it, and hands down to those below.
 type scope struct {
-	topicNames
+	Source
 	quality string
 	// nanos is 0 until a key gives the time. timeDoubt says why the nearest such key cannot be trusted, and doubt is any other.
 	nanos            int64
@@ -124,22 +125,23 @@ func (o *object) find(plain string) *member {
 }
 
 func (s *scope) extendName(part string) {
-	if s.names[sensorName] != "" {
-		part = s.names[sensorName] + "." + part
+	if s.names[SensorName] != "" {
+		part = s.names[SensorName] + "." + part
 	}
-	s.names[sensorName] = part
+	s.names[SensorName] = part
 }
 
-func (f *jsonFormat) decode(m *message, out *batch) {
+// Decode implements Decoder.
+func (f *JSONFormat) Decode(m *Message, out *Batch) {
 	// Programs in .NET often send a byte-order mark, and those in C their string's final NUL.
-	payload := bytes.TrimPrefix(m.payload, []byte("\ufeff"))
+	payload := bytes.TrimPrefix(m.Payload, []byte("\ufeff"))
 	if trimmed := bytes.TrimRight(payload, "\x00"); bytes.HasSuffix(trimmed, []byte("}")) {
 		payload = trimmed
 	}
 	if len(bytes.TrimSpace(payload)) == 0 {
 		return // That clears a retained message.
 	}
-	s := scope{topicNames: *f.topics.names(m.topic)}
+	s := scope{Source: *m.Source}
 	text, isJSON := payload, json.Valid(payload)
 	if !isJSON {
 		text = nonFinite.ReplaceAllFunc(text, spellInJSON)
@@ -148,10 +150,10 @@ func (f *jsonFormat) decode(m *message, out *batch) {
 	switch {
 	case isJSON:
 		f.read(m, out, gjson.ParseBytes(text), &s)
-	case cmp.Or(s.names[sensorName], s.spare) != "" && bareWords.Match(payload):
+	case cmp.Or(s.names[SensorName], s.Spare) != "" && bareWords.Match(payload):
 		f.read(m, out, gjson.Parse(`"`+string(payload)+`"`), &s)
 	default:
-		out.refuse(m, m.payload, fmt.Errorf("the message is not JSON: %w", json.Unmarshal(text, new(json.RawMessage))))
+		out.Refuse(m.Topic, m.Payload, fmt.Errorf("the message is not JSON: %w", json.Unmarshal(text, new(json.RawMessage))))
 	}
 }
 
@@ -166,7 +168,7 @@ func spellInJSON(token []byte) []byte {
 	return []byte("null")
 }
 
-func (f *jsonFormat) read(m *message, out *batch, whole gjson.Result, s *scope) {
+func (f *JSONFormat) read(m *Message, out *Batch, whole gjson.Result, s *scope) {
 	walk, before := f.walk, *out
 	if isSenML(whole) && f.wordOf("t").rank != flagRank {
 		walk = f.walkPack
@@ -180,30 +182,30 @@ func (f *jsonFormat) read(m *message, out *batch, whole gjson.Result, s *scope) 
 	f.decoding = decoding{}
 }
 
-func (f *jsonFormat) walk(value gjson.Result, s scope) {
+func (f *JSONFormat) walk(value gjson.Result, s scope) {
 	var err error
 	switch s.depth++; {
-	case s.depth > maxDepth:
-		err = fmt.Errorf("objects are nested over %d deep", maxDepth)
+	case s.depth > MaxDepth:
+		err = fmt.Errorf("objects are nested over %d deep", MaxDepth)
 	case value.IsObject():
 		o := object{scope: s, text: value.Raw, members: f.members[s.depth][:0]}
 		f.parse(&o, value)
 		f.readObject(&o)
 	case value.IsArray():
 		f.walkArray(value, s)
-	case s.names[sensorName] == "" && s.spare == "" && value.Type != gjson.Null:
+	case s.names[SensorName] == "" && s.Spare == "" && value.Type != gjson.Null:
 		err = errors.New("the message is a bare value, so --topic needs a {sensor}")
 	default:
-		s.names[sensorName] = cmp.Or(s.names[sensorName], s.spare)
+		s.names[SensorName] = cmp.Or(s.names[SensorName], s.Spare)
 		f.addFields(&s, value.Raw, []member{{key: "value", word: sensorWord, role: valueKey, value: value}})
 	}
 	if err != nil {
-		f.out.refuse(f.m, []byte(value.Raw), err)
+		f.out.Refuse(f.m.Topic, []byte(value.Raw), err)
 	}
 }
 
 // parse adds an object's members, and those below it that a flag names by their path.
-func (f *jsonFormat) parse(o *object, from gjson.Result) {
+func (f *JSONFormat) parse(o *object, from gjson.Result) {
 	from.ForEach(func(key, value gjson.Result) bool {
 		w := f.wordOf(key.Str)
 		if o.place == dataSet && w.role != ignoredKey && w.rank != flagRank {
@@ -224,7 +226,7 @@ func (f *jsonFormat) parse(o *object, from gjson.Result) {
 	}
 }
 
-func (f *jsonFormat) readObject(o *object) {
+func (f *JSONFormat) readObject(o *object) {
 	defer f.release(o)
 	if o.hasOPC && !f.readOPC(o) {
 		return
@@ -237,7 +239,7 @@ func (f *jsonFormat) readObject(o *object) {
 		f.readTimes(o)
 	}
 	if o.hasValue {
-		o.names[sensorName] = cmp.Or(o.names[sensorName], o.spare)
+		o.names[SensorName] = cmp.Or(o.names[SensorName], o.Spare)
 	}
 	if o.mayHave(statusKey) {
 		f.readStatuses(o)
@@ -249,7 +251,7 @@ func (f *jsonFormat) readObject(o *object) {
 	}
 	if o.timeKey != "" && o.depth > 1 && o.place == underKey && !f.agreesWithArrival(o.nanos) &&
 		!slices.ContainsFunc(o.members, func(m member) bool { return m.value.Type != gjson.String || m.role == valueKey }) && !o.hasStatus {
-		f.suspectTime(strings.TrimPrefix(o.names[sensorName]+"."+o.timeKey, ".")) // It measures nothing, so it may be a header.
+		f.suspectTime(strings.TrimPrefix(o.names[SensorName]+"."+o.timeKey, ".")) // It measures nothing, so it may be a header.
 	}
 	for i := range o.members {
 		if m := &o.members[i]; m.value.Type == gjson.JSON || m.own != nil {
@@ -260,7 +262,7 @@ func (f *jsonFormat) readObject(o *object) {
 }
 
 // release keeps the room of an object's members, and nothing of their message.
-func (f *jsonFormat) release(o *object) {
+func (f *JSONFormat) release(o *object) {
 	const mostKept = 1024
 	if clear(o.members); cap(o.members) <= mostKept {
 		f.members[o.depth] = o.members[:0]
@@ -268,7 +270,7 @@ func (f *jsonFormat) release(o *object) {
 }
 
 // walkMember reads one that is not saved on its object's line.
-func (f *jsonFormat) walkMember(o *object, m *member) {
+func (f *JSONFormat) walkMember(o *object, m *member) {
 	inner := o.scope
 	if m.own != nil {
 		inner.quality, inner.doubt = m.own.quality, cmp.Or(inner.doubt, m.own.doubt)
@@ -292,7 +294,7 @@ func (o *object) keepLoneStatus() {
 	if len(o.members) > 0 && (!o.hasValue || slices.ContainsFunc(o.members, func(m member) bool { return m.role == valueKey })) {
 		return
 	}
-	if o.names[sensorName] = cmp.Or(o.names[sensorName], o.spare); !o.hasValue && o.names[sensorName] == "" {
+	if o.names[SensorName] = cmp.Or(o.names[SensorName], o.Spare); !o.hasValue && o.names[SensorName] == "" {
 		o.members, o.quality = append(o.members, member{key: "quality", word: sensorWord, value: textOf(o.quality)}), ""
 	} else {
 		o.members = append(o.members, member{key: "value", word: sensorWord, role: valueKey})

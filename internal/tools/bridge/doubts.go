@@ -1,4 +1,4 @@
-package mqtt
+package bridge
 
 import (
 	"bytes"
@@ -54,18 +54,18 @@ type notedDoubts struct {
 }
 
 // noteDoubts records the causes of a message's doubts.
-func (f *jsonFormat) noteDoubts() {
+func (f *JSONFormat) noteDoubts() {
 	const mostKeys, mostOfEach = 100, 5
 	for _, d := range f.doubts {
 		if d == nil {
 			continue
 		}
-		if f.noted.keys == nil || time.Duration(f.m.arrived-f.noted.since) > time.Minute {
-			f.noted = notedDoubts{f.m.arrived, map[doubt]int{}}
+		if f.noted.keys == nil || time.Duration(f.m.Arrived-f.noted.since) > time.Minute {
+			f.noted = notedDoubts{f.m.Arrived, map[doubt]int{}}
 		}
 		if kind := (doubt{reason: d.reason, key: fmt.Sprintf("%.100s", d.key)}); f.noted.keys[kind] < mostOfEach && len(f.noted.keys) < mostKeys {
 			f.noted.keys[kind]++
-			f.out.record(f.m, f.m.payload, errors.New(string(rejectReasons[d.reason])+", kept in rejected_readings: "+d.cause))
+			f.out.Record(f.m.Topic, f.m.Payload, errors.New(string(rejectReasons[d.reason])+", kept in rejected_readings: "+d.cause))
 		}
 	}
 }

@@ -1,8 +1,7 @@
-package mqtt
+package bridge
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,28 +18,28 @@ const at, arrival = 1710324000, 1710331200
 // each sensor, its value, its seconds after at or "now", and the reason if it is rejected.
 func decoded(t *testing.T, keys Keys, topic string, payloads ...string) string {
 	t.Helper()
-	config := &Config{Table: "readings", Topics: []string{"{plant}/{line}/{device}/{sensor}"}, Keys: keys}
-	topics, _ := parseTopics(config)
-	format := newJSONFormat(config, topics)
-	var out batch
+	format, source, names := NewJSONFormat(&Settings{Table: "readings", Keys: keys}), new(Source), [4]string{}
+	copy(names[:], strings.SplitN(topic, "/", len(names)))
+	source.Give(names, [4]string{})
+	var out Batch
 	for _, payload := range payloads {
 		payload = strings.NewReplacer(`"@"`, `"2024-03-13T10:00:00Z"`, `"@1"`, `"2024-03-13T10:00:01Z"`, "@1", fmt.Sprint(at+1), "@", fmt.Sprint(at)).Replace(payload)
-		format.decode(&message{topic: topic, payload: []byte(payload), arrived: arrival * 1e9}, &out)
+		format.Decode(&Message{Topic: topic, Source: source, Payload: []byte(payload), Arrived: arrival * 1e9}, &out)
 	}
 	tables := &catalog.Catalog{Tables: map[string]*catalog.Table{"readings": {ID: 1, Name: "readings", Kind: catalog.SeriesTable, Text: 2}}}
 	var all []string
-	for _, entry := range out.entries() {
-		rules := lineproto.Rules{Tables: tables, Precision: lineproto.Precision(time.Nanosecond), Now: arrival * 1e6, Reject: rejectReasons[reasonOf(out.text(entry))]}
-		made := new(lineproto.Decoder).Decode(out.text(entry), rules)
+	for _, entry := range out.Entries() {
+		rules := lineproto.Rules{Tables: tables, Precision: lineproto.Precision(time.Nanosecond), Now: arrival * 1e6, Reject: rejectReasons[reasonOf(out.Text(entry))]}
+		made := new(lineproto.Decoder).Decode(out.Text(entry), rules)
 		if made.Malformed > 0 {
-			t.Errorf("%q: %v", out.text(entry), made.FirstMalformed)
+			t.Errorf("%q: %v", out.Text(entry), made.FirstMalformed)
 		}
 		for _, r := range made.Readings {
 			all = append(all, describe(r))
 		}
 	}
-	if out.counts.Refused > 0 {
-		all = append(all, fmt.Sprint(out.counts.Refused, " refused"))
+	if out.Counts.Refused > 0 {
+		all = append(all, fmt.Sprint(out.Counts.Refused, " refused"))
 	}
 	return strings.Join(all, "; ")
 }
@@ -175,7 +174,7 @@ func TestFlagsSettleWhatKeysAre(t *testing.T) {
 		{`{"time": 12.5, "serial": 1, "a": 1}`, `{"serial": 2, "a": 1}`, "time=12.5 now; serial=1 now; a=1 now; serial=2 now; a=1 now"},
 		{`{"meta": {"when": 5}, "ts": @, "a": 1}`, "a=1 time!; meta.when='5' time!"},
 	}...)
-	if err := (&Keys{Named: map[string]string{"time": "t"}}).check("json"); err == nil {
+	if err := (&Keys{Named: map[string]string{"time": "t"}}).Check("json"); err == nil {
 		t.Error("a name that no column has was taken")
 	}
 }
@@ -222,35 +221,6 @@ func TestSenMLIsReadAsItsSpecificationSays(t *testing.T) {
 	}...)
 }
 
-func TestReadingsInDoubtAreKeptWithTheirCauseAlsoAfterARestart(t *testing.T) {
-	r := newRig(t, "json", "+/+/+")
-	client := r.mustStart()
-	client.Send("p/l/d", `{"ts": 1710324000, "moteid": 1, "a": 4}`)
-	client.Send("p/l/d", `{"ts": 5, "b": 1}`)
-	client.Send("p/l/d", `{"ts": 1710324000, "c": 1, "c_quality": 20}`)
-	r.await("SELECT count(*)::text FROM rejected_readings", "2")
-	r.mustStop()
-	r.mustStart()
-	client.Send("p/l/d", `{"ts": 1710324001, "moteid": 2, "a": 85}`)
-	client.Send("p/l/d", `{"ts": 1710324002, "moteid": 1, "a": 5}`)
-	r.await(everything, "p/l/d a 0 4", "p/l/d a 2 5", "p/l/d a,moteid=2 1 doubtful name:85", "p/l/d b now doubtful time:1", "p/l/d c 0 doubtful status:1", "p/l/d c_quality 0 20",
-		"p/l/d moteid 0 1", "p/l/d moteid 2 1", "p/l/d moteid,moteid=2 1 doubtful name:2", "p/l/d ts now doubtful time:5")
-	r.awaitRefused("--key device=moteid", "--key ts=", "--key quality=c_quality")
-}
-
-func TestAMessageWhoseTimesCountFromItsArrivalIsKeptApartIfItMayBeARepeat(t *testing.T) {
-	config := &Config{Table: "readings", Topics: []string{"+/+/+", "p/#"}}
-	topics, _ := parseTopics(config)
-	q := newQueue(&intake{topics: topics, format: newJSONFormat(config, topics)})
-	q.expectGivenTwins()
-	for id := range uint16(2) {
-		q.add(&message{topic: "p/l/d", payload: []byte(`[{"n": "a", "t": -60, "v": 1}]`), packetID: id + 1})
-	}
-	if got := q.batches[0].deliveries; !slices.Equal([]int64{got[0].doubtful, got[1].doubtful}, []int64{0, anyTime}) {
-		t.Errorf("got %+v", got)
-	}
-}
-
 func TestAValueBesideAFailureIsNotGood(t *testing.T) {
 	expectDecoded(t, Keys{}, "p/l/d/a", [][]string{
 		{`{"value": 0, "ts": @, "success": false}`, "a=0 bad!; a.quality='Bad'"},
@@ -278,17 +248,4 @@ func TestTextUnderAnUnknownKeyMayTellDevicesApart(t *testing.T) {
 	}...)
 	expectDecoded(t, Keys{Sensors: []string{"Anlage"}}, "p/l/d", []string{one, other, "Anlage='Nord'; a=4; Anlage='Süd' +1; a=5 +1"})
 	expectDecoded(t, Keys{Named: map[string]string{"device": "Anlage"}}, "p/l/d", []string{one, other, "Nord/a=4; Süd/a=5 +1"})
-}
-
-func TestASensorKeepsItsDeviceWhenTheStateIsLost(t *testing.T) {
-	r := newRig(t, "json", "+/+/+")
-	client := r.mustStart()
-	client.Send("p/l/d", `{"ts": 1710324000, "moteid": 1, "a": 4}`)
-	r.await(everything, "p/l/d a 0 4", "p/l/d moteid 0 1")
-	r.mustStop()
-	r.config.StateDir = t.TempDir()
-	r.mustStart()
-	client.Send("p/l/d", `{"ts": 1710324001, "moteid": 2, "a": 85}`)
-	client.Send("p/l/d", `{"ts": 1710324002, "moteid": 1, "a": 5}`)
-	r.await(everything, "p/l/d a 0 4", "p/l/d a 2 5", "p/l/d a,moteid=2 1 doubtful name:85", "p/l/d moteid 0 1", "p/l/d moteid 2 1", "p/l/d moteid,moteid=2 1 doubtful name:2")
 }

@@ -1,4 +1,4 @@
-package mqtt
+package bridge
 
 import (
 	"bytes"
@@ -45,8 +45,8 @@ type Cluster struct {
 	TLS   TLS
 }
 
-// poster saves batches, through one node until that fails.
-type poster struct {
+// Poster saves batches, through one node until that fails.
+type Poster struct {
 	Cluster
 	client *http.Client
 	table  string
@@ -66,24 +66,25 @@ type poster struct {
 	hasAllClaims    bool
 	claimsRefusedAt time.Time
 
-	// waiting has the lines that the cluster has deferred, and waitsFor says why, if there are any.
-	waiting  batch
-	waitsFor string
+	// Waiting has the lines that the cluster has deferred, and waitsFor says why, if there are any.
+	Waiting  Batch
+	WaitsFor string
 	// abandonedFor is what the lines waited for that were given up.
 	abandonedFor string
 
 	// counts were as in reported at reportedAt. problem is the first since then.
-	counts, reported Counts
+	Counts, reported Counts
 	reportedAt       time.Time
 	problem          string
 }
 
-func newPoster(config *Config) *poster {
+// NewPoster returns one that has asked nothing yet.
+func NewPoster(config *Settings) *Poster {
 	dialer := &net.Dialer{Timeout: 2 * time.Second}
 	transport := &http.Transport{DialContext: dialer.DialContext, DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-		return config.Cluster.TLS.dial(ctx, &net.Dialer{Timeout: silenceTimeout}, address)
+		return config.Cluster.TLS.Dial(ctx, &net.Dialer{Timeout: silenceTimeout}, address)
 	}}
-	p := &poster{Cluster: config.Cluster, client: &http.Client{Transport: transport}, table: config.Table, log: config.Log, isKept: config.Format != "sparkplug", deferring: "wait", reportedAt: time.Now()}
+	p := &Poster{Cluster: config.Cluster, client: &http.Client{Transport: transport}, table: config.Table, log: config.Log, isKept: config.Format != "sparkplug", deferring: "wait", reportedAt: time.Now()}
 	if config.Format == "line" {
 		p.deferring = "?"
 	}
@@ -115,8 +116,8 @@ func (r *reply) hidesDeferred() bool {
 		slices.ContainsFunc(r.Lines, func(bad lineproto.BadLine) bool { return strings.HasPrefix(bad.Reason, "no table is named") }))
 }
 
-// check fails if the cluster does not take the credentials. It waits for a node that can tell.
-func (p *poster) check(ctx context.Context) (ingest.Destination, error) {
+// Check fails if the cluster does not take the credentials. It waits for a node that can tell.
+func (p *Poster) Check(ctx context.Context) (ingest.Destination, error) {
 	// A node that is yet to be upgraded, or a proxy that passes only posts, does not tell.
 	destination := ingest.Destination{MaxFuture: catalog.DefaultSettings().MaxFuture, TakesNumbers: true}
 	if _, err := p.request(ctx, http.MethodPost, writePath, nil, true); err != nil {
@@ -130,7 +131,7 @@ func (p *poster) check(ctx context.Context) (ingest.Destination, error) {
 }
 
 // request tries the nodes in turn until one has dealt with a request. Wrong credentials end that only atStart, since what is held would be lost.
-func (p *poster) request(ctx context.Context, method, path string, body []byte, atStart bool) (*reply, error) {
+func (p *Poster) request(ctx context.Context, method, path string, body []byte, atStart bool) (*reply, error) {
 	for tries, lastLogged := 1, (time.Time{}); ; tries++ {
 		// A backlog may queue at a node for longer than that, so each round is more patient.
 		r, err := p.try(ctx, method, path, body, silenceTimeout*time.Duration(min(1+(tries-1)/len(p.URLs), 12)))
@@ -141,24 +142,24 @@ func (p *poster) request(ctx context.Context, method, path string, body []byte, 
 			if err = r.err(); atStart && r.status < http.StatusInternalServerError {
 				return nil, err
 			}
-		case atStart && isUnverified(err):
+		case atStart && IsUnverified(err):
 			return nil, fmt.Errorf("%w; give --ca", err)
 		}
 		if ctx.Err() != nil {
 			return nil, fmt.Errorf("stopped before all was saved: %w", err)
 		}
-		if p.node++; time.Since(lastLogged) > reportEvery {
+		if p.node++; time.Since(lastLogged) > ReportEvery {
 			p.log.Warn("trying the next node", "error", err)
 			lastLogged = time.Now()
 		}
 		if tries%len(p.URLs) == 0 {
-			pause(ctx, retryPause)
+			Pause(ctx, RetryPause)
 		}
 	}
 }
 
 // try makes a request of one node. Readings get a deadline, so that a paused node does not save them after another has.
-func (p *poster) try(ctx context.Context, method, path string, body []byte, timeout time.Duration) (*reply, error) {
+func (p *Poster) try(ctx context.Context, method, path string, body []byte, timeout time.Duration) (*reply, error) {
 	if !strings.HasPrefix(path, writePath) || len(body) == 0 {
 		return p.send(ctx, method, path, body, timeout, 0)
 	}
@@ -183,7 +184,7 @@ func (p *poster) try(ctx context.Context, method, path string, body []byte, time
 	return r, err
 }
 
-func (p *poster) send(ctx context.Context, method, path string, body []byte, timeout time.Duration, deadline topology.Stamp) (*reply, error) {
+func (p *Poster) send(ctx context.Context, method, path string, body []byte, timeout time.Duration, deadline topology.Stamp) (*reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(p.URLs[p.node%len(p.URLs)], "/")+path, bytes.NewReader(body))
@@ -217,25 +218,25 @@ func (p *poster) send(ctx context.Context, method, path string, body []byte, tim
 	return r, err
 }
 
-func (p *poster) note(problem string) { p.problem = cmp.Or(p.problem, problem) }
+func (p *Poster) note(problem string) { p.problem = cmp.Or(p.problem, problem) }
 
-// report logs the counts now and then, and at once for the first problem.
-func (p *poster) report() {
+// Report logs the counts now and then, and at once for the first problem.
+func (p *Poster) Report() {
 	isFirst := p.problem != "" && p.reported.Refused+p.reported.Rejected+p.reported.Missed == 0
-	if p.counts == p.reported && p.waitsFor == "" || time.Since(p.reportedAt) < reportEvery && !isFirst {
+	if p.Counts == p.reported && p.WaitsFor == "" || time.Since(p.reportedAt) < ReportEvery && !isFirst {
 		return
 	}
-	log := p.log.With("messages", p.counts.Messages, "saved", p.counts.Saved, "rejected", p.counts.Rejected, "refused", p.counts.Refused)
-	if p.counts.Missed > 0 {
-		log = log.With("missed", p.counts.Missed)
+	log := p.log.With("messages", p.Counts.Messages, "saved", p.Counts.Saved, "rejected", p.Counts.Rejected, "refused", p.Counts.Refused)
+	if p.Counts.Missed > 0 {
+		log = log.With("missed", p.Counts.Missed)
 	}
-	if p.waitsFor != "" {
-		p.log.Warn("some messages cannot be saved yet", "bytes", len(p.waiting.lines), "cause", p.waitsFor)
+	if p.WaitsFor != "" {
+		p.log.Warn("some messages cannot be saved yet", "bytes", len(p.Waiting.Lines), "cause", p.WaitsFor)
 	}
 	if p.problem == "" {
 		log.Info("counts")
 	} else {
 		log.Warn("not all was saved; see rejected_readings and shoal.refused_lines", "first", p.problem)
 	}
-	p.reported, p.reportedAt, p.problem = p.counts, time.Now(), ""
+	p.reported, p.reportedAt, p.problem = p.Counts, time.Now(), ""
 }

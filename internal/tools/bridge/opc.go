@@ -1,4 +1,4 @@
-package mqtt
+package bridge
 
 import (
 	"cmp"
@@ -57,7 +57,7 @@ func (o *object) textUnder(plain string) string {
 }
 
 // readOPC gives OPC UA's keys their roles, if the object is one of its kinds. It reports whether that can have readings.
-func (f *jsonFormat) readOPC(o *object) bool {
+func (f *JSONFormat) readOPC(o *object) bool {
 	kind, messages, payload, node := o.textUnder("messagetype"), o.find("messages"), o.find("payload"), o.find("nodeid")
 	isTyped, writer := strings.HasPrefix(kind, "ua-"), cmp.Or(o.textUnder("datasetwritername"), o.textUnder("datasetwriterid"))
 	switch {
@@ -136,7 +136,7 @@ func spellNodeID(id gjson.Result) string {
 }
 
 // readDataValue finds the value of a DataValue or a Variant, which may have only a status.
-func (f *jsonFormat) readDataValue(o *object) {
+func (f *JSONFormat) readDataValue(o *object) {
 	dataType := o.find("uatype")
 	if body := o.find("body"); body != nil && body.key == "Body" && !o.mayHave(valueKey) && (o.place == underValue || o.isVariant()) {
 		body.key, body.role, o.hasValue, dataType = "Value", valueKey, true, o.find("type")
@@ -175,7 +175,7 @@ func (o *object) isVariant() bool {
 }
 
 // isStatusCode reports whether an object is what a publisher sends in place of a bad value.
-func (f *jsonFormat) isStatusCode(o *object) bool {
+func (f *JSONFormat) isStatusCode(o *object) bool {
 	return o.depth > 1 && len(o.members) == 2 && o.has("Code") && o.has("Symbol") && o.find("code").value.Int() >= leastSevereCode
 }
 
@@ -207,7 +207,7 @@ func typedNumber(value gjson.Result, dataType string) gjson.Result {
 }
 
 // lacksOnlyValue reports whether an object is what OPC UA writes for a sensor that has no value.
-func (f *jsonFormat) lacksOnlyValue(o *object) (isOPC bool) {
+func (f *JSONFormat) lacksOnlyValue(o *object) (isOPC bool) {
 	for i := range o.members {
 		switch m := &o.members[i]; {
 		case m.role == timeKey && m.word.rank <= usualRank:

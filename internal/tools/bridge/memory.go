@@ -1,4 +1,4 @@
-package mqtt
+package bridge
 
 import (
 	"context"
@@ -19,20 +19,22 @@ const (
 	askAgainAfter = 10 * time.Second
 )
 
-// memory holds what earlier messages have shown, as the hashes of a question and its answer. It outlasts the run.
+// Memory holds what earlier messages have shown, as the hashes of a question and its answer. It outlasts the run.
 // A note has the answer 0. Any other is a claim, which the cluster has too before any reading that rests on it is posted.
-type memory struct {
+type Memory struct {
 	answers map[uint64]uint64
 	// unshared has the questions of the claims that the cluster is not known to have.
 	unshared   map[uint64]bool
 	hasChanged bool
 	listedAt   time.Time
+	// Overruled counts its claims for which the cluster had an earlier answer.
+	Overruled int
 }
 
-func newMemory() memory { return memory{answers: map[uint64]uint64{}, unshared: map[uint64]bool{}} }
+func newMemory() Memory { return Memory{answers: map[uint64]uint64{}, unshared: map[uint64]bool{}} }
 
 // claim takes the first answer to a question, and reports whether a later one equals it. Once it is full, it takes none.
-func (m *memory) claim(question, answer uint64) bool {
+func (m *Memory) claim(question, answer uint64) bool {
 	first, isKnown := m.answers[question]
 	if isKnown || m.isFull() {
 		return first == answer
@@ -41,29 +43,29 @@ func (m *memory) claim(question, answer uint64) bool {
 	return true
 }
 
-func (m *memory) isFull() bool { return len(m.answers) >= mostAnswers }
+func (m *Memory) isFull() bool { return len(m.answers) >= mostAnswers }
 
-func (m *memory) note(question uint64) {
+func (m *Memory) note(question uint64) {
 	if !m.knows(question) && !m.isFull() {
 		m.answers[question], m.hasChanged = 0, true
 	}
 }
 
-func (m *memory) knows(question uint64) bool {
+func (m *Memory) knows(question uint64) bool {
 	_, isKnown := m.answers[question]
 	return isKnown
 }
 
-func (m *memory) forget(question uint64) {
+func (m *Memory) forget(question uint64) {
 	if m.knows(question) {
 		delete(m.answers, question)
 		m.hasChanged = true
 	}
 }
 
-// recall reads what the last run knew. Its cluster may have been another, of which this one is the restored copy.
-func (m *memory) recall(s *session) {
-	s.read(memoryFile, &m.answers)
+// Recall reads what the last run knew. Its cluster may have been another, of which this one is the restored copy.
+func (m *Memory) Recall(read func(file string, into any) bool) {
+	read(memoryFile, &m.answers)
 	for question, answer := range m.answers {
 		if answer != 0 {
 			m.unshared[question] = true
@@ -71,10 +73,13 @@ func (m *memory) recall(s *session) {
 	}
 }
 
-// exchange takes the cluster's next claims, and returns some that it lacks. Of two for one question, the cluster's first stands.
-func (m *memory) exchange(shared []claims.Claim) (lacking []claims.Claim) {
+// Exchange takes the cluster's next claims, and returns some that it lacks. Of two for one question, the cluster's first stands.
+func (m *Memory) Exchange(shared []claims.Claim) (lacking []claims.Claim) {
 	for _, c := range shared {
 		if first, isKnown := m.answers[c.Question()]; m.unshared[c.Question()] || !isKnown && !m.isFull() {
+			if isKnown && first != c.Answer() {
+				m.Overruled++
+			}
 			m.answers[c.Question()], m.hasChanged = c.Answer(), m.hasChanged || first != c.Answer()
 			delete(m.unshared, c.Question())
 		}
@@ -87,9 +92,9 @@ func (m *memory) exchange(shared []claims.Claim) (lacking []claims.Claim) {
 	return lacking
 }
 
-// shareClaims brings a memory and the cluster's claims up to date with each other, through the memory's exchange.
+// ShareClaims brings a memory and the cluster's claims up to date with each other, through the memory's exchange.
 // Once the cluster's have been read, it asks only if there are new ones.
-func (p *poster) shareClaims(ctx context.Context, exchange func([]claims.Claim) []claims.Claim) error {
+func (p *Poster) ShareClaims(ctx context.Context, exchange func([]claims.Claim) []claims.Claim) error {
 	if time.Since(p.claimsRefusedAt) < askAgainAfter {
 		return nil
 	}
@@ -101,7 +106,7 @@ func (p *poster) shareClaims(ctx context.Context, exchange func([]claims.Claim) 
 		} else if r.status != http.StatusOK {
 			// It is yet to be upgraded, or a proxy passes only posts.
 			if p.claimsRefusedAt.IsZero() {
-				p.log.Warn("the cluster does not keep which device has which sensor, so keep --state-dir", "error", r.err())
+				p.log.Warn("the cluster does not keep which device has which sensor, so only this command, and its --state-dir if it has one, knows", "error", r.err())
 			}
 			p.claimsRefusedAt = time.Now()
 			return nil
@@ -115,8 +120,8 @@ func (p *poster) shareClaims(ctx context.Context, exchange func([]claims.Claim) 
 	return nil
 }
 
-// files returns what is due to be written. The memory may be nil.
-func (m *memory) files(isLast bool) map[string][]byte {
+// Files returns what is due to be written. The memory may be nil.
+func (m *Memory) Files(isLast bool) map[string][]byte {
 	if m == nil || !m.hasChanged || !isLast && time.Since(m.listedAt) < pausePerAnswer*time.Duration(len(m.answers)) {
 		return nil
 	}

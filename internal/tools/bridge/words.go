@@ -1,4 +1,4 @@
-package mqtt
+package bridge
 
 import (
 	"errors"
@@ -23,7 +23,8 @@ type Keys struct {
 
 var namedRoles = map[string]role{"plant": placeKey, "line": placeKey, "device": placeKey, "sensor": sensorKey, "ts": timeKey, "value": valueKey, "quality": statusKey}
 
-func (k *Keys) check(format string) error {
+// Check fails for keys that a format cannot take.
+func (k *Keys) Check(format string) error {
 	if format != "json" && len(k.Named)+len(k.Sensors)+len(k.Ignored) > 0 {
 		return errors.New("--key, --sensor-keys and --ignore are only for --format json")
 	}
@@ -103,9 +104,9 @@ var jsonWords = func() map[string]word {
 		"tags labels header meta metadata deviceinfo":      {role: envelopeKey},
 		"value":                         {role: valueKey, rank: usualRank},
 		"v val":                         {role: mayBeValueKey},
-		"sensor":                        {role: sensorKey, rank: ownRank, part: sensorName},
-		"nodeid":                        {role: sensorKey, rank: clearRank, part: sensorName},
-		"displayname id":                {role: sensorKey, rank: weakRank, part: sensorName},
+		"sensor":                        {role: sensorKey, rank: ownRank, part: SensorName},
+		"nodeid":                        {role: sensorKey, rank: clearRank, part: SensorName},
+		"displayname id":                {role: sensorKey, rank: weakRank, part: SensorName},
 		"sourcetimestamp":               {role: timeKey, rank: ownRank},
 		"servertimestamp":               {role: timeKey, rank: serverRank},
 		"ts timestamp timestampms time": {role: timeKey, rank: usualRank},
@@ -119,7 +120,7 @@ var jsonWords = func() map[string]word {
 }()
 
 // wordOf remembers what meaningOf returns.
-func (f *jsonFormat) wordOf(key string) *word {
+func (f *JSONFormat) wordOf(key string) *word {
 	w := f.words[key]
 	if w == nil {
 		if f.words == nil || len(f.words) == knownKeys {
@@ -162,14 +163,14 @@ func usualMeaning(key, plain string) word {
 	kind := vocabulary.KindOfTime(key)
 	switch w, isOwn := jsonWords[plain]; {
 	case key == "name", key == "tag", key == "id":
-		return word{role: sensorKey, rank: usualRank, part: sensorName}
+		return word{role: sensorKey, rank: usualRank, part: SensorName}
 	case isOwn:
 		w.time = kind
 		return w
 	case vocabulary.Sensors.Has(key):
-		return word{role: sensorKey, rank: likelyRank, part: sensorName}
+		return word{role: sensorKey, rank: likelyRank, part: SensorName}
 	case vocabulary.SensorsBesideValue.Has(key):
-		return word{role: sensorKey, rank: weakRank, part: sensorName}
+		return word{role: sensorKey, rank: weakRank, part: SensorName}
 	case slices.Contains(naming.Parts[:], plain):
 		return word{role: placeKey, rank: usualRank, part: slices.Index(naming.Parts[:], plain)}
 	case vocabulary.Values.Has(key):

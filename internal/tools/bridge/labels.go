@@ -1,4 +1,4 @@
-package mqtt
+package bridge
 
 import (
 	"encoding/binary"
@@ -26,7 +26,7 @@ func (s *scope) addLabel(key, value string) {
 }
 
 // readLabels finds them among an object's readings, and in the envelopes beside those.
-func (f *jsonFormat) readLabels(o *object) {
+func (f *JSONFormat) readLabels(o *object) {
 	for i := range o.members {
 		switch m := &o.members[i]; {
 		case m.role == envelopeKey:
@@ -51,27 +51,27 @@ func (f *jsonFormat) readLabels(o *object) {
 }
 
 // isMeasured reports whether a key has had a number with a fraction, or an unknown one a state such as "ON", and so names nothing.
-func (f *jsonFormat) isMeasured(o *object, m *member) bool {
+func (f *JSONFormat) isMeasured(o *object, m *member) bool {
 	isText := m.value.Type == gjson.String
 	if isText && (o.hasValue || m.word.textIdentifies) {
 		return false
 	}
 	wasMeasured := mix(xxhash.Sum64String(m.key), hashNames(f.Table, &o.names))
 	if m.value.Num != math.Trunc(m.value.Num) || isText && f.judge(m.value.Str).isState {
-		f.memory.note(wasMeasured)
+		f.Memory.note(wasMeasured)
 		return true
 	}
-	return f.memory.knows(wasMeasured)
+	return f.Memory.knows(wasMeasured)
 }
 
 // suspectTime notes a key below another that may give the time, unless a flag has made it a reading.
-func (f *jsonFormat) suspectTime(path string) {
+func (f *JSONFormat) suspectTime(path string) {
 	if !f.wordOf(path).isSensor {
 		f.mayBeTime = path
 	}
 }
 
-func (f *jsonFormat) readEnvelope(o *object, envelope *member) {
+func (f *JSONFormat) readEnvelope(o *object, envelope *member) {
 	areLabels := envelope.word.plain == "tags" || envelope.word.plain == "labels"
 	envelope.value.ForEach(func(key, value gjson.Result) bool {
 		m, flat := member{key: key.Str, word: f.wordOf(key.Str), value: value}, object{}
@@ -88,7 +88,7 @@ func (f *jsonFormat) readEnvelope(o *object, envelope *member) {
 
 // mayIdentify is true of any text, unless its key is known to hold other things. A number needs a word for it, or a value beside it whose sensor nothing names.
 func (o *object) mayIdentify(m *member) bool {
-	isNameless := o.hasValue && o.names[sensorName] == ""
+	isNameless := o.hasValue && o.names[SensorName] == ""
 	switch {
 	case m.word.isLoose:
 		return false
@@ -113,13 +113,13 @@ func isNumeral(text string) bool {
 }
 
 // checkLabels returns a doubt if a label has had another value beside one of some fields.
-func (f *jsonFormat) checkLabels(s *scope, fields []member) *doubt {
+func (f *JSONFormat) checkLabels(s *scope, fields []member) *doubt {
 	owner := hashNames(f.Table, &s.names)
 	for _, l := range s.labels {
 		key, value := mix(owner, xxhash.Sum64String(l.key)), xxhash.Sum64String(l.value)
 		for i := range fields {
-			if field := &fields[i]; !field.isOwnLabel(l) && !f.memory.claim(mix(key, xxhash.Sum64String(field.key)), value) {
-				if f.memory.isFull() {
+			if field := &fields[i]; !field.isOwnLabel(l) && !f.Memory.claim(mix(key, xxhash.Sum64String(field.key)), value) {
+				if f.Memory.isFull() {
 					return newDoubt(doubtfulName, l.key, "the key %.100[1]q may tell devices or sensors apart, and there are too many to tell; give --key device=%.100[1]s or --sensor-keys %.100[1]s")
 				}
 				return newDoubt(doubtfulName, l.key, "the key %.100[1]q is %.100[2]q, and was something else beside the same sensor, so it may tell devices or sensors apart; "+
@@ -149,7 +149,7 @@ func (s *scope) labelledName(key string) string {
 			labels = next + labels
 		}
 	}
-	if name := s.sensorOf(key) + labels; checkName(name) == nil {
+	if name := s.sensorOf(key) + labels; CheckName(name) == nil {
 		return name
 	}
 	return s.sensorOf(key)

@@ -1,4 +1,4 @@
-package mqtt
+package bridge
 
 import (
 	"cmp"
@@ -28,7 +28,7 @@ type verdict struct {
 	isWords, isSure, isBad, isClassicGood, isClassicBad, isMeasurement, isState bool
 }
 
-func (f *jsonFormat) judge(text string) verdict {
+func (f *JSONFormat) judge(text string) verdict {
 	const mostVerdicts, longestStatus = 4096, 200
 	if len(text) > longestStatus {
 		return verdict{}
@@ -47,7 +47,7 @@ func (f *jsonFormat) judge(text string) verdict {
 }
 
 // readStatuses takes the best key that is surely a status for the object's. The others are readings, and are watched for a bad one.
-func (f *jsonFormat) readStatuses(o *object) {
+func (f *JSONFormat) readStatuses(o *object) {
 	outer, best := o.quality, -1
 	for i := range len(o.members) {
 		if o.members[i].role != statusKey {
@@ -78,7 +78,7 @@ func (f *jsonFormat) readStatuses(o *object) {
 }
 
 // mayDeny reports whether a key such as "error" or "success" that is not the status may say that the value is bad. A fraction is a measurement.
-func (f *jsonFormat) mayDeny(m *member) bool {
+func (f *JSONFormat) mayDeny(m *member) bool {
 	text := m.value.String()
 	truth, err := strconv.ParseBool(text)
 	switch plain := vocabulary.Plain(text); {
@@ -92,7 +92,7 @@ func (f *jsonFormat) mayDeny(m *member) bool {
 }
 
 // unwrapStatus replaces an object such as {"Code": 0, "Symbol": "Good"} by its status, and adds a member for whatever else that holds.
-func (f *jsonFormat) unwrapStatus(o *object, at int) bool {
+func (f *JSONFormat) unwrapStatus(o *object, at int) bool {
 	m := o.members[at]
 	if !m.value.IsObject() || m.word.truths != nil {
 		return false
@@ -118,7 +118,7 @@ func (f *jsonFormat) unwrapStatus(o *object, at int) bool {
 }
 
 // isStatus reports whether a member is surely the status of its whole object, and no reading.
-func (f *jsonFormat) isStatus(o *object, m *member) bool {
+func (f *JSONFormat) isStatus(o *object, m *member) bool {
 	switch w := m.word; {
 	case w.rank == flagRank:
 		return true
@@ -141,7 +141,7 @@ func (f *jsonFormat) isStatus(o *object, m *member) bool {
 func (o *object) isSiemens(m *member) bool { return m.key == "qc" && o.has("val") }
 
 // outranks prefers a flag's key, then any to a truth, then a bad status, and then one that says whose code it is.
-func (f *jsonFormat) outranks(m, other *member) bool {
+func (f *JSONFormat) outranks(m, other *member) bool {
 	if m.word.rank == flagRank || other.word.rank == flagRank {
 		return m.word.rank == flagRank
 	} else if (m.word.truths == nil) != (other.word.truths == nil) {
@@ -169,7 +169,7 @@ func (o *object) statusOf(m *member) string {
 
 // watchStatus lets a reading whose key may be a status say that others are bad, if it surely does. If it only may, they are in doubt.
 // outer is the status that the object has from above, which the member itself keeps.
-func (f *jsonFormat) watchStatus(o *object, at int, outer string) {
+func (f *JSONFormat) watchStatus(o *object, at int, outer string) {
 	m := &o.members[at]
 	if !o.hasValue && m.word.rank == weakRank {
 		return
@@ -178,10 +178,10 @@ func (f *jsonFormat) watchStatus(o *object, at int, outer string) {
 	v, sentGood := f.judge(status), mix(hashNames(f.Table, &o.names), xxhash.Sum64String(m.key))
 	switch {
 	case v.isClassicGood:
-		f.memory.note(sentGood)
+		f.Memory.note(sentGood)
 		return
 	case v.isMeasurement:
-		f.memory.forget(sentGood)
+		f.Memory.forget(sentGood)
 		return
 	case !v.isBad && !v.isClassicBad && !quality.IsTroubleLetter(status):
 		return
@@ -194,9 +194,9 @@ func (f *jsonFormat) watchStatus(o *object, at int, outer string) {
 	switch {
 	case isStray && !o.hasValue:
 		return
-	case v.isClassicBad && f.memory.knows(sentGood) && !isStray:
+	case v.isClassicBad && f.Memory.knows(sentGood) && !isStray:
 		said.quality = quality.AsBad(status)
-	case v.isBad && (v.isSure || f.memory.knows(sentGood) && !isStray):
+	case v.isBad && (v.isSure || f.Memory.knows(sentGood) && !isStray):
 		said.quality = status
 	case speaksOfValue && (v.isBad && !o.hasStatus || quality.IsTroubleLetter(status) && m.word.status.MayBeState || m.word.plain == "qc" && status == "0"):
 		isSure = false
@@ -237,7 +237,7 @@ func (o *object) ownerOf(at int) (owner *member, isSure bool) {
 }
 
 // suspectStatus is for text beside a value, under a key that means nothing.
-func (f *jsonFormat) suspectStatus(o *object, m *member) {
+func (f *JSONFormat) suspectStatus(o *object, m *member) {
 	if v := f.judge(m.value.Str); v.isSure && v.isBad && !o.hasStatus {
 		o.doubt = doubtOfStatus(m)
 	}

@@ -1,4 +1,4 @@
-package mqtt
+package bridge
 
 import (
 	"cmp"
@@ -39,7 +39,7 @@ type candidate struct {
 }
 
 // readTimes takes the time from the best key that has one. The others are readings, such as a cycle's "time", unless they have as good a claim.
-func (f *jsonFormat) readTimes(o *object) {
+func (f *JSONFormat) readTimes(o *object) {
 	var room [4]candidate
 	found, unread, unreadErr := room[:0], candidate{}, error(nil)
 	for i := range o.members {
@@ -135,7 +135,7 @@ func joinSeconds(parts gjson.Result) gjson.Result {
 }
 
 // lookForTime is given the fields that get the time of arrival.
-func (f *jsonFormat) lookForTime(fields []member) {
+func (f *JSONFormat) lookForTime(fields []member) {
 	for i := range fields {
 		if field := &fields[i]; field.role != valueKey && !field.word.isSensor && !field.isLabel && f.mayGiveOtherTime(field) {
 			f.mayBeTime = field.key
@@ -146,8 +146,8 @@ func (f *jsonFormat) lookForTime(fields []member) {
 }
 
 // mayGiveOtherTime reports whether a value looks like a time, and not like that of the arrival.
-func (f *jsonFormat) mayGiveOtherTime(m *member) bool {
-	if !looksLikeTime(m, f.m.arrived) {
+func (f *JSONFormat) mayGiveOtherTime(m *member) bool {
+	if !looksLikeTime(m, f.m.Arrived) {
 		return false
 	}
 	nanos, err := f.readTime(new(localClock), m.value)
@@ -155,9 +155,9 @@ func (f *jsonFormat) mayGiveOtherTime(m *member) bool {
 }
 
 // agreesWithArrival allows for the way and for the sender's clock. A whole minute stands for all of that minute.
-func (f *jsonFormat) agreesWithArrival(nanos int64) bool {
+func (f *JSONFormat) agreesWithArrival(nanos int64) bool {
 	const slack = 15 * time.Second
-	age := time.Duration(f.m.arrived - nanos)
+	age := time.Duration(f.m.Arrived - nanos)
 	return age.Abs() <= slack || nanos%int64(time.Minute) == 0 && age > 0 && age <= time.Minute+slack
 }
 
@@ -184,7 +184,7 @@ func doubtOfUnknownTime(key string) *doubt {
 }
 
 // readTime reads RFC 3339, or a Unix time since 2001 in s, ms, µs or ns, which its digits tell apart.
-func (f *jsonFormat) readTime(clock *localClock, value gjson.Result) (int64, error) {
+func (f *JSONFormat) readTime(clock *localClock, value gjson.Result) (int64, error) {
 	text := value.Raw
 	if value.Type == gjson.String {
 		text = value.Str
@@ -206,7 +206,7 @@ func (f *jsonFormat) readTime(clock *localClock, value gjson.Result) (int64, err
 		case f.Zone == nil:
 			return 0, fmt.Errorf("the time %s names no zone; give --time-zone", text)
 		default:
-			return at.UnixNano() + (clock.instant(f.Zone, at.UnixMicro(), f.m.arrived/1000)-at.UnixMicro())*1000, nil
+			return at.UnixNano() + (clock.instant(f.Zone, at.UnixMicro(), f.m.Arrived/1000)-at.UnixMicro())*1000, nil
 		}
 	}
 	return 0, fmt.Errorf("the time %.100s is neither as in 2024-03-13T10:00:00Z nor a Unix time in s, ms, µs or ns; name the right key with --key ts=KEY", text)

@@ -1,4 +1,4 @@
-package mqtt
+package bridge
 
 import (
 	"context"
@@ -10,7 +10,8 @@ import (
 // TLS returns the settings for one new connection, so that certificates can be renewed. If it is nil, they are the defaults.
 type TLS func() (*tls.Config, error)
 
-func (load TLS) dial(ctx context.Context, dialer *net.Dialer, address string) (_ net.Conn, err error) {
+// Dial makes a connection.
+func (load TLS) Dial(ctx context.Context, dialer *net.Dialer, address string) (_ net.Conn, err error) {
 	secure := &tls.Dialer{NetDialer: dialer}
 	if load != nil {
 		if secure.Config, err = load(); err != nil {
@@ -20,10 +21,11 @@ func (load TLS) dial(ctx context.Context, dialer *net.Dialer, address string) (_
 	return secure.DialContext(ctx, "tcp", address)
 }
 
-func isUnverified(err error) bool { return errors.As(err, new(*tls.CertificateVerificationError)) }
+// IsUnverified reports whether the other side's certificate is not trusted.
+func IsUnverified(err error) bool { return errors.As(err, new(*tls.CertificateVerificationError)) }
 
-// isAlert reports whether the other side has turned the handshake down.
-func isAlert(err error) bool {
+// IsAlert reports whether the other side has turned the handshake down.
+func IsAlert(err error) bool {
 	failed, isNetworks := errors.AsType[*net.OpError](err)
 	return isNetworks && failed.Op == "remote error"
 }

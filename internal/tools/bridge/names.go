@@ -1,4 +1,4 @@
-package mqtt
+package bridge
 
 import (
 	"math"
@@ -43,7 +43,7 @@ func (o *object) findValue() {
 // readNames takes the plant, the line, the device and the best name of the sensor. The keys that give none are readings.
 func (o *object) readNames() {
 	// What the topic names, a key of the same name does not: it may be a model or a voltage.
-	outer, namesAll := o.names, o.byWildcards && o.has("plant") && o.has("line") && o.has("device")
+	outer, namesAll := o.names, o.ByWildcards && o.has("plant") && o.has("line") && o.has("device")
 	var best [4]*member
 	for i := range o.members {
 		m := &o.members[i]
@@ -52,14 +52,14 @@ func (o *object) readNames() {
 		}
 		part := m.word.part
 		switch m.role = readingKey; {
-		case m.value.Type == gjson.Null && (m.word.rank <= ownRank || part != sensorName || o.namesSensor(m)):
+		case m.value.Type == gjson.Null && (m.word.rank <= ownRank || part != SensorName || o.namesSensor(m)):
 			m.role = ignoredKey
 		case !m.isPlain(), best[part] != nil && best[part].word.rank < m.word.rank:
-		case part == sensorName && o.namesSensor(m):
+		case part == SensorName && o.namesSensor(m):
 			best[part] = m
-		case part != sensorName && (m.word.rank == flagRank || (!o.isGiven[part] || namesAll) && m.value.Num == math.Trunc(m.value.Num)):
+		case part != SensorName && (m.word.rank == flagRank || (!o.isGiven[part] || namesAll) && m.value.Num == math.Trunc(m.value.Num)):
 			best[part] = m
-		case m.word.rank <= usualRank && (part != sensorName || m.word.rank == ownRank) && m.value.String() == outer[part]:
+		case m.word.rank <= usualRank && (part != SensorName || m.word.rank == ownRank) && m.value.String() == outer[part]:
 			m.role = ignoredKey
 		}
 	}
@@ -67,7 +67,7 @@ func (o *object) readNames() {
 		if m == nil {
 			continue
 		}
-		if m.role = ignoredKey; part != sensorName {
+		if m.role = ignoredKey; part != SensorName {
 			o.names[part], o.isGiven[part] = m.value.String(), o.isGiven[part] || m.word.rank == flagRank
 		} else if m.value.String() != outer[part] {
 			o.extendName(m.value.String())
@@ -77,7 +77,7 @@ func (o *object) readNames() {
 
 // namesSensor reports whether a key may give a sensor's name. The rest of the vocabulary does so only where nothing else has.
 func (o *object) namesSensor(m *member) bool {
-	isOpen := o.names[sensorName] == "" || o.place == inArray
+	isOpen := o.names[SensorName] == "" || o.place == inArray
 	rank := m.word.rank
 	switch {
 	case rank <= ownRank:
@@ -89,7 +89,7 @@ func (o *object) namesSensor(m *member) bool {
 		return o.isShort || o.depth > 1 && (rank == usualRank || isOpen)
 	case rank == weakRank:
 		// A number under "signal" is its strength.
-		return m.value.Type == gjson.String && (o.place == inArray || isOpen && o.spare == "")
+		return m.value.Type == gjson.String && (o.place == inArray || isOpen && o.Spare == "")
 	}
 	return rank == usualRank || isOpen
 }

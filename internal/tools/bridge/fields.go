@@ -1,4 +1,4 @@
-package mqtt
+package bridge
 
 import (
 	"cmp"
@@ -20,7 +20,7 @@ const (
 )
 
 // addFields adds those of an object that are no objects or arrays themselves. text is the object's.
-func (f *jsonFormat) addFields(s *scope, text string, fields []member) {
+func (f *JSONFormat) addFields(s *scope, text string, fields []member) {
 	fields = keepOnly(fields, func(each *member) bool {
 		return each.value.Type != gjson.JSON && each.own == nil && (each.value.Type != gjson.Null || s.quality != "")
 	})
@@ -39,17 +39,17 @@ func (f *jsonFormat) addFields(s *scope, text string, fields []member) {
 		other = cmp.Or(f.checkLabels(s, fields), other)
 	}
 	d := cmp.Or(ofTime, other)
-	_, err := appendKey(f.out.lines, f.Table, &s.names)
-	if err = cmp.Or(err, f.out.checkRoom()); err == nil && s.nanos == 0 && f.m.retained && d == nil {
-		err = errRetained
+	_, err := f.keyOf(&s.names)
+	if err = cmp.Or(err, f.out.CheckRoom()); err == nil && s.nanos == 0 && f.m.Retained && d == nil {
+		err = ErrRetained
 	} else if err == nil && s.quality != "" {
 		err = checkSpelling(s.quality)
 	}
 	if err != nil {
-		f.out.refuse(f.m, []byte(text), err)
+		f.out.Refuse(f.m.Topic, []byte(text), err)
 		return
 	}
-	reason, nanos := notInDoubt, cmp.Or(s.nanos, f.m.arrived)
+	reason, nanos := notInDoubt, cmp.Or(s.nanos, f.m.Arrived)
 	if d != nil {
 		reason, f.doubts[d.reason] = d.reason, cmp.Or(f.doubts[d.reason], d)
 	}
@@ -59,9 +59,25 @@ func (f *jsonFormat) addFields(s *scope, text string, fields []member) {
 		return
 	}
 	for i, names := 0, s.names; i < len(fields); i++ {
-		names[sensorName], fields[i].key = s.labelledName(fields[i].key), "value"
+		names[SensorName], fields[i].key = s.labelledName(fields[i].key), "value"
 		f.addLines(&names, s.quality, fields[i:i+1], reason, nanos)
 	}
+}
+
+// lineKey is the start of the lines that have some names.
+type lineKey struct {
+	names [4]string
+	text  []byte
+	err   error
+}
+
+// keyOf returns what AppendKey does. It is valid until the next call.
+func (f *JSONFormat) keyOf(names *[4]string) ([]byte, error) {
+	if k := &f.lastKey; k.text == nil || k.names != *names {
+		k.names = *names
+		k.text, k.err = AppendKey(k.text[:0], f.Table, names)
+	}
+	return f.lastKey.text, f.lastKey.err
 }
 
 // keepOnly is slices.DeleteFunc turned round, and copies no member that stays where it is.
@@ -81,51 +97,51 @@ func keepOnly(members []member, stays func(*member) bool) []member {
 }
 
 // checkField reports whether a field has a value that can be saved. Of any other it keeps the status.
-func (f *jsonFormat) checkField(s *scope, field *member, reason doubtReason, nanos int64) bool {
-	if field.role == valueKey && s.names[sensorName] != "" {
+func (f *JSONFormat) checkField(s *scope, field *member, reason doubtReason, nanos int64) bool {
+	if field.role == valueKey && s.names[SensorName] != "" {
 		field.key = "value"
 	}
 	nameErr := s.checkKey(field.key)
 	if err := cmp.Or(nameErr, field.checkNumber()); err != nil {
-		f.out.refuse(f.m, fmt.Appendf(nil, "%.1100q at %d ns: %.1000s", s.sensorOf(field.key), nanos, field.value.Raw), err)
+		f.out.Refuse(f.m.Topic, fmt.Appendf(nil, "%.1100q at %d ns: %.1000s", s.sensorOf(field.key), nanos, field.value.Raw), err)
 	} else if field.isPlain() {
 		return true
 	}
 	if nameErr == nil && s.quality != "" {
-		line, _ := appendKey(reason.appendMark(f.out.lines), f.Table, &[4]string{s.names[plantName], s.names[lineName], s.names[deviceName]})
-		f.out.lines = appendTime(appendStatus(line, s.sensorOf(field.key), s.quality), nanos)
+		line, _ := AppendKey(reason.appendMark(f.out.Lines), f.Table, &[4]string{s.names[PlantName], s.names[LineName], s.names[DeviceName]})
+		f.out.Lines = AppendTime(AppendStatus(line, s.sensorOf(field.key), s.quality), nanos)
 	}
 	return false
 }
 
-func (f *jsonFormat) addLines(names *[4]string, status string, values []member, reason doubtReason, nanos int64) {
+func (f *JSONFormat) addLines(names *[4]string, status string, values []member, reason doubtReason, nanos int64) {
 	// A table may take a numeric quality for the status of its line, so each line has it.
 	code := -1
 	if len(values) > lineFields {
 		code = slices.IndexFunc(values, func(each member) bool { return strings.EqualFold(each.key, "quality") })
 	}
 	for from := 0; from < len(values); from += lineFields {
-		line, _ := appendKey(reason.appendMark(f.out.lines), f.Table, names)
-		line = append(appendTag(line, "quality", status), ' ')
+		key, _ := f.keyOf(names)
+		line := append(AppendTag(append(reason.appendMark(f.out.Lines), key...), "quality", status), ' ')
 		for i := from; i < min(from+lineFields, len(values)); i++ {
 			line = append(values[i].appendField(line), ',')
 		}
 		if code >= 0 && code/lineFields != from/lineFields {
 			line = append(values[code].appendField(line), ',')
 		}
-		f.out.lines = appendTime(line[:len(line)-1], nanos)
+		f.out.Lines = AppendTime(line[:len(line)-1], nanos)
 	}
 }
 
 // sensorOf returns the name that the cluster gives a field's sensor.
 func (s *scope) sensorOf(key string) string {
 	switch {
-	case s.names[sensorName] == "":
+	case s.names[SensorName] == "":
 		return key
 	case key == "value":
-		return s.names[sensorName]
+		return s.names[SensorName]
 	}
-	return s.names[sensorName] + "." + key
+	return s.names[SensorName] + "." + key
 }
 
 // checkKey fails for one that would make its whole line malformed.
@@ -133,8 +149,8 @@ func (s *scope) checkKey(key string) error {
 	switch {
 	case key != "" && strings.TrimLeftFunc(key, func(r rune) bool { return r < ' ' }) == "":
 		return fmt.Errorf("the name %.100q has only control characters", key)
-	case key != "" && len(s.names[sensorName])+len(key) >= keys.MaxNameBytes/4:
-		return checkName(s.sensorOf(key))
+	case key != "" && len(s.names[SensorName])+len(key) >= keys.MaxNameBytes/4:
+		return CheckName(s.sensorOf(key))
 	}
 	return checkSpelling(key)
 }
@@ -153,7 +169,7 @@ func (m *member) appendField(line []byte) []byte {
 	line = append(appendName(line, m.key), '=')
 	switch raw := m.value.Raw; {
 	case m.value.Type == gjson.String:
-		return appendString(line, m.value.Str)
+		return AppendString(line, m.value.Str)
 	case len(raw) > 15 && !strings.ContainsAny(raw, ".eE"):
 		// The cluster keeps the digits of an integer that a double cannot hold.
 		return append(append(line, raw...), map[bool]byte{true: 'i', false: 'u'}[raw[0] == '-'])

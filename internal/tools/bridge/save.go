@@ -1,4 +1,4 @@
-package mqtt
+package bridge
 
 import (
 	"bytes"
@@ -16,76 +16,76 @@ import (
 	"shoal/internal/server/ingest"
 )
 
-// hasRoom reports whether further messages can be saved beside those that wait.
-func (p *poster) hasRoom() bool { return len(p.waiting.lines) < batchBytes }
+// HasRoom reports whether further messages can be saved beside those that wait.
+func (p *Poster) HasRoom() bool { return len(p.Waiting.Lines) < BatchBytes }
 
-// abandon gives up the lines that wait. At a stop, Sparkplug's are lost anyway, and must not cost those behind them.
-func (p *poster) abandon() { p.waiting, p.abandonedFor = batch{}, p.waitsFor }
+// Abandon gives up the lines that wait. At a stop, Sparkplug's are lost anyway, and must not cost those behind them.
+func (p *Poster) Abandon() { p.Waiting, p.abandonedFor = Batch{}, p.WaitsFor }
 
-// reconnect notes that no acknowledgement is owed until the broker sends its message again, which it does only if it has the session.
-func (p *poster) reconnect(hasSession bool) {
+// Reconnect notes that no acknowledgement is owed until the broker sends its message again, which it does only if it has the session.
+func (p *Poster) Reconnect(hasSession bool) {
 	if !hasSession {
-		p.waiting.deliveries = nil
+		p.Waiting.Deliveries = nil
 	}
-	for i := range p.waiting.deliveries {
-		p.waiting.deliveries[i].isOwed = false
+	for i := range p.Waiting.Deliveries {
+		p.Waiting.Deliveries[i].IsOwed = false
 	}
 }
 
 // saving is one try at a batch.
 type saving struct {
-	*poster
-	*batch
+	*Poster
+	*Batch
 	// deferred has the entries that are left, and cause says why. notes has what is to be recorded as refused.
-	deferred []span
+	deferred []Span
 	cause    string
-	notes    batch
+	notes    Batch
 	// wrongTable is set if --table cannot be right.
 	wrongTable error
 }
 
-// save posts a batch behind the lines that wait, and returns the ids of the messages of which nothing is left.
-func (p *poster) save(ctx context.Context, b *batch) (saved []uint16, _ error) {
-	if waiting := min(len(p.waiting.lines), batchBytes); waiting > 0 {
+// Save posts a batch behind the lines that wait, and returns the ids of the messages of which nothing is left.
+func (p *Poster) Save(ctx context.Context, b *Batch) (saved []uint16, _ error) {
+	if waiting := min(len(p.Waiting.Lines), BatchBytes); waiting > 0 {
 		// The more there is to read again, the longer the node is spared.
-		pause(ctx, retryPause*time.Duration(waiting)/batchBytes)
+		Pause(ctx, RetryPause*time.Duration(waiting)/BatchBytes)
 	}
-	s := saving{poster: p, notes: batch{refused: b.refused, counts: b.counts}, batch: p.waiting.followedBy(b)}
-	if len(b.refused) > 0 {
-		p.note(b.refused[0].Reason)
+	s := saving{Poster: p, notes: Batch{Refused: b.Refused, Counts: b.Counts}, Batch: p.Waiting.followedBy(b)}
+	if len(b.Refused) > 0 {
+		p.note(b.Refused[0].Reason)
 	}
 	if err := s.postAll(ctx); err != nil {
 		return nil, err
 	}
 	slices.SortFunc(s.deferred, compareSpans)
-	if s.cause != "" && p.waitsFor == "" {
+	if s.cause != "" && p.WaitsFor == "" {
 		p.log.Warn("some messages cannot be saved yet", "cause", s.cause)
-		s.notes.record(&message{topic: "not saved yet"}, bytes.TrimSpace(s.text(s.deferred[0])), errors.New(s.cause))
+		s.notes.Record("not saved yet", bytes.TrimSpace(s.Text(s.deferred[0])), errors.New(s.cause))
 	}
-	if err := cmp.Or(p.record(ctx, s.notes.refused, int(s.notes.counts.Refused)), s.wrongTable); err != nil {
+	if err := cmp.Or(p.record(ctx, s.notes.Refused, int(s.notes.Counts.Refused)), s.wrongTable); err != nil {
 		return nil, err
 	}
-	p.counts.Messages, p.counts.Missed, p.counts.Refused = p.counts.Messages+b.counts.Messages, p.counts.Missed+b.counts.Missed, p.counts.Refused+s.notes.counts.Refused
-	saved, p.waiting = s.without(s.deferred)
-	p.waitsFor = cmp.Or(s.cause, p.abandonedFor)
+	p.Counts.add(s.notes.Counts)
+	saved, p.Waiting = s.Without(s.deferred)
+	p.WaitsFor = cmp.Or(s.cause, p.abandonedFor)
 	return saved, nil
 }
 
 // postAll sends doubtful lines apart, to be kept as rejected.
 func (s *saving) postAll(ctx context.Context) error {
-	var repeats []span
-	for _, d := range s.deliveries {
-		if d.doubtful != 0 {
-			repeats = append(repeats, slices.DeleteFunc(s.entriesOf(d.span), func(entry span) bool { return d.doubtful != anyTime && d.doubtful != s.timeOf(entry) })...)
+	var repeats []Span
+	for _, d := range s.Deliveries {
+		if d.Doubtful != 0 {
+			repeats = append(repeats, slices.DeleteFunc(s.EntriesOf(d.Span), func(entry Span) bool { return d.Doubtful != AnyTime && d.Doubtful != s.TimeOf(entry) })...)
 		}
 	}
-	if len(repeats) == 0 && !mayHaveDoubts(s.lines) {
-		return s.post(ctx, writePath, s.lines, nil)
+	if len(repeats) == 0 && !mayHaveDoubts(s.Lines) {
+		return s.post(ctx, writePath, s.Lines, nil)
 	}
-	var byReason [doubtReasons][]span
-	for _, entry := range s.entries() {
+	var byReason [doubtReasons][]Span
+	for _, entry := range s.Entries() {
 		if _, isRepeat := slices.BinarySearchFunc(repeats, entry, compareSpans); !isRepeat {
-			reason := reasonOf(s.text(entry))
+			reason := reasonOf(s.Text(entry))
 			byReason[reason] = append(byReason[reason], entry)
 		}
 	}
@@ -102,16 +102,16 @@ func (s *saving) postAll(ctx context.Context) error {
 	return s.postEntries(ctx, repeatPath, repeats)
 }
 
-func (s *saving) postEntries(ctx context.Context, path string, entries []span) error {
+func (s *saving) postEntries(ctx context.Context, path string, entries []Span) error {
 	var text []byte
 	for i := 0; i < len(entries) && len(text) <= postBytes; i++ {
-		text = append(text, s.text(entries[i])...)
+		text = append(text, s.Text(entries[i])...)
 	}
 	return s.post(ctx, path, text, entries)
 }
 
 // post sends the text of some entries, which are nil if they are all of the batch's.
-func (s *saving) post(ctx context.Context, path string, text []byte, entries []span) (err error) {
+func (s *saving) post(ctx context.Context, path string, text []byte, entries []Span) (err error) {
 	if len(text) == 0 {
 		return nil
 	}
@@ -122,14 +122,14 @@ func (s *saving) post(ctx context.Context, path string, text []byte, entries []s
 		}
 	}
 	if entries == nil && r.status != http.StatusNoContent {
-		entries = s.entries()
+		entries = s.Entries()
 	}
 	if s.isKept {
 		s.wrongTable = cmp.Or(s.wrongTable, s.checkTable(r))
 	}
 	switch {
 	case r.status == http.StatusRequestEntityTooLarge && len(entries) == 1:
-		s.notes.refuse(&message{topic: "a line is too large to post"}, text, errors.New(r.Message))
+		s.notes.Refuse("a line is too large to post", text, errors.New(r.Message))
 	case r.status == http.StatusRequestEntityTooLarge:
 		return s.postHalves(ctx, path, entries)
 	case r.hidesDeferred(), len(r.DeferredLines) < r.Deferred:
@@ -142,8 +142,8 @@ func (s *saving) post(ctx context.Context, path string, text []byte, entries []s
 }
 
 // postHalves sends the older entries first, since a node sorts only within a post.
-func (s *saving) postHalves(ctx context.Context, path string, entries []span) error {
-	slices.SortStableFunc(entries, func(a, b span) int { return cmp.Compare(s.timeOf(a), s.timeOf(b)) })
+func (s *saving) postHalves(ctx context.Context, path string, entries []Span) error {
+	slices.SortStableFunc(entries, func(a, b Span) int { return cmp.Compare(s.TimeOf(a), s.TimeOf(b)) })
 	for half := range slices.Chunk(entries, (len(entries)+1)/2) {
 		if err := s.postEntries(ctx, path, half); err != nil {
 			return err
@@ -152,32 +152,32 @@ func (s *saving) postHalves(ctx context.Context, path string, entries []span) er
 	return nil
 }
 
-func (s *saving) noteDeferred(r *reply, entries []span) {
+func (s *saving) noteDeferred(r *reply, entries []Span) {
 	slices.Sort(r.DeferredLines)
 	number := 1
 	for _, entry := range entries {
 		if _, isDeferred := slices.BinarySearch(r.DeferredLines, number); isDeferred {
 			s.deferred, s.cause = append(s.deferred, entry), r.DeferredFor
 		}
-		number += bytes.Count(s.text(entry), []byte("\n"))
+		number += bytes.Count(s.Text(entry), []byte("\n"))
 	}
 }
 
-func (p *poster) count(r *reply) {
+func (p *Poster) count(r *reply) {
 	for _, bad := range r.Lines {
 		if !slices.Contains(r.DeferredLines, bad.Line) {
 			p.note(bad.Reason)
 		}
 	}
 	// A line that waits for memory may have known sensors too, which every try would count again.
-	if p.counts.Refused += int64(r.Malformed); r.Refused == 0 {
-		p.counts.Saved, p.counts.Rejected = p.counts.Saved+int64(r.Saved), p.counts.Rejected+int64(r.Rejected)
+	if p.Counts.Refused += int64(r.Malformed); r.Refused == 0 {
+		p.Counts.Saved, p.Counts.Rejected = p.Counts.Saved+int64(r.Saved), p.Counts.Rejected+int64(r.Rejected)
 	}
 }
 
 // checkTable fails if a reply shows that --table is a wrong setting. One that has taken readings and is missing may come back.
-func (p *poster) checkTable(r *reply) error {
-	hasSaved := p.counts.Saved+int64(r.Saved) > 0
+func (p *Poster) checkTable(r *reply) error {
+	hasSaved := p.Counts.Saved+int64(r.Saved) > 0
 	for _, bad := range r.Lines {
 		switch why, ofTable := strings.CutPrefix(bad.Reason, fmt.Sprintf("table %q ", p.table)); {
 		case !hasSaved && strings.HasPrefix(bad.Reason, fmt.Sprintf("no table is named %q", p.table)):
@@ -195,7 +195,7 @@ func (p *poster) checkTable(r *reply) error {
 }
 
 // record adds to the cluster's refused lines the first of some refusals.
-func (p *poster) record(ctx context.Context, first []ingest.Refusal, count int) error {
+func (p *Poster) record(ctx context.Context, first []ingest.Refusal, count int) error {
 	if len(first) == 0 {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package mqtt
+package bridge
 
 import (
 	"cmp"
@@ -100,7 +100,7 @@ func eachRecord(pack gjson.Result, visit func(*record)) {
 	}
 }
 
-func (f *jsonFormat) walkPack(pack gjson.Result, s scope) {
+func (f *JSONFormat) walkPack(pack gjson.Result, s scope) {
 	// One name may have several units, as a position's longitude and latitude do.
 	units, isShared := map[string]string{}, map[string]bool{}
 	var unknown *doubt
@@ -118,7 +118,7 @@ func (f *jsonFormat) walkPack(pack gjson.Result, s scope) {
 	eachRecord(pack, func(r *record) {
 		if !strings.HasPrefix(r.text, "{") {
 			if r.text != "null" {
-				f.out.refuse(f.m, []byte(r.text), errNoRecord)
+				f.out.Refuse(f.m.Topic, []byte(r.text), errNoRecord)
 			}
 			return
 		}
@@ -126,8 +126,8 @@ func (f *jsonFormat) walkPack(pack gjson.Result, s scope) {
 		if r.name() != "" {
 			o.extendName(r.name())
 		}
-		if o.names[sensorName] = cmp.Or(o.names[sensorName], o.spare, "value"); isShared[r.name()] {
-			o.names[sensorName] += ",u=" + r.unit()
+		if o.names[SensorName] = cmp.Or(o.names[SensorName], o.Spare, "value"); isShared[r.name()] {
+			o.names[SensorName] += ",u=" + r.unit()
 		} else if r.unit() != "" && !f.wordOf("u").isSensor {
 			o.addLabel("u", r.unit())
 		}
@@ -149,7 +149,7 @@ func (r *record) doubtOfMeaning() *doubt {
 }
 
 // readRecord reads a record as an object with a value, so that a key which SenML does not define means what it does elsewhere.
-func (f *jsonFormat) readRecord(o *object, r *record) {
+func (f *JSONFormat) readRecord(o *object, r *record) {
 	for _, label := range [...]string{"v", "vs", "vb", "vd", "s"} {
 		value, isSet := r.fields[label]
 		if base := r.fields["b"+label]; base.Num != 0 && value.Type == gjson.Number {
@@ -173,8 +173,8 @@ func (f *jsonFormat) readRecord(o *object, r *record) {
 		o.add("t", sensorWord, textOf(written))
 	case seconds >= leastAbsoluteTime:
 		o.nanos = (micros(base.Num) + micros(offset.Num)) * 1000
-	case seconds != 0 && !f.m.retained:
-		o.nanos, f.m.countsFromArrival = f.m.arrived+micros(seconds)*1000, true
+	case seconds != 0 && !f.m.Retained:
+		o.nanos, f.m.CountsFromArrival = f.m.Arrived+micros(seconds)*1000, true
 	}
 	for i := 0; i < len(r.others); i += 2 {
 		o.add(r.others[i].Str, f.wordOf(r.others[i].Str), r.others[i+1])

@@ -1,4 +1,4 @@
-package mqtt
+package bridge
 
 import (
 	"fmt"
@@ -38,7 +38,7 @@ func (a *array) hold(s *scope, text string, fields []member) {
 		a.first, a.clashes = map[reading]string{}, map[reading]bool{}
 	}
 	for _, each := range fields {
-		if !each.isPlain() || each.role == valueKey && s.names[sensorName] != "" {
+		if !each.isPlain() || each.role == valueKey && s.names[SensorName] != "" {
 			continue
 		}
 		if r := (reading{s.names, each.key}); a.first[r] == "" {
@@ -50,7 +50,7 @@ func (a *array) hold(s *scope, text string, fields []member) {
 	a.held = append(a.held, heldFields{*s, text, a.position, slices.Clone(fields)})
 }
 
-func (f *jsonFormat) walkArray(elements gjson.Result, s scope) {
+func (f *JSONFormat) walkArray(elements gjson.Result, s scope) {
 	s.array, s.place = new(array), inArray
 	hasObjects := strings.Contains(elements.Raw, "{")
 	elements.ForEach(func(_, element gjson.Result) bool {
@@ -64,7 +64,7 @@ func (f *jsonFormat) walkArray(elements gjson.Result, s scope) {
 		case !hasObjects:
 			element = elements
 		}
-		f.out.refuse(f.m, []byte(element.Raw), fmt.Errorf("the array %q holds other things than objects, so nothing gives their times or sensors", s.names[sensorName]))
+		f.out.Refuse(f.m.Topic, []byte(element.Raw), fmt.Errorf("the array %q holds other things than objects, so nothing gives their times or sensors", s.names[SensorName]))
 		return hasObjects
 	})
 	for _, held := range s.array.held {

@@ -1,0 +1,9 @@
+package bridge_test
+
+import (
+	"testing"
+
+	"shoal/internal/server/node/nodetest"
+)
+
+func TestMain(m *testing.M) { nodetest.Main(m) }

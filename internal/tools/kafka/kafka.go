@@ -1,0 +1,170 @@
+// Package kafka consumes topics in a consumer group, and saves their records in a cluster as line protocol.
+//
+// Its invariants:
+//  1. No record is saved after a later one of its partition, unless it is deferred.
+//  2. An offset is committed only once all before it are saved, rejected or recorded as refused.
+//  3. A record gives the same lines whenever it is read, so reading it again, or in two members at once, changes nothing.
+//
+// One goroutine polls and has a few lanes decode, another saves, and a third commits.
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/tools/bridge"
+)
+
+// Config is what to consume, and where to save it.
+type Config struct {
+	bridge.Settings
+	Brokers Brokers
+	// Topics are names, which may have placeholders as in "plants.{plant}.{line}".
+	Topics []string
+	// RecordKey, unless it is empty, is the pattern of the records' keys, as in "{plant}/{line}/{device}".
+	RecordKey string
+	// Group is the consumer group. If it is empty, that is one of this cluster and table.
+	Group string
+}
+
+type consumer struct {
+	Config
+	client  *kgo.Client
+	sources *sources
+	offsets *offsets
+	poster  *bridge.Poster
+}
+
+// Run saves records until ctx ends. It outlasts any outage of the brokers or the cluster, and fails only for a setting that cannot work.
+func Run(ctx context.Context, config Config) (_ bridge.Counts, err error) {
+	c := &consumer{Config: config, poster: bridge.NewPoster(&config.Settings), offsets: newOffsets(config.Log)}
+	if c.Format != "json" && c.Format != "line" {
+		return bridge.Counts{}, fmt.Errorf("--format is json or line, not %q", c.Format)
+	}
+	if c.sources, err = newSources(&config); err != nil {
+		return bridge.Counts{}, err
+	} else if err := c.Keys.Check(c.Format); err != nil {
+		return bridge.Counts{}, err
+	}
+	if err = c.join(ctx); ctx.Err() != nil && c.client == nil {
+		return bridge.Counts{}, nil
+	} else if err != nil {
+		return bridge.Counts{}, err
+	}
+	if err = c.consume(ctx); err == nil && c.poster.WaitsFor != "" {
+		err = fmt.Errorf("stopped before all was saved: %s", c.poster.WaitsFor)
+	}
+	if err != nil {
+		err = fmt.Errorf("%w; what was not saved will be read again, by --group %s", err, c.Group)
+	}
+	return c.poster.Counts, err
+}
+
+// join waits for the cluster and the brokers, and starts the client.
+func (c *consumer) join(ctx context.Context) error {
+	options, err := c.Brokers.options()
+	if err != nil {
+		return err
+	}
+	destination, err := c.poster.Check(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.awaitBrokers(ctx, options); err != nil {
+		return err
+	}
+	if c.Group == "" {
+		// Two clusters or tables in one group would each get only some of the partitions.
+		c.Group = fmt.Sprintf("shoal-%s-%.8s", c.Table, destination.Cluster)
+	}
+	c.Log.Info("joining", "group", c.Group)
+	c.client, err = kgo.NewClient(slices.Concat(options, c.sources.subscription(), c.offsets.options(), []kgo.Opt{
+		kgo.ConsumerGroup(c.Group), kgo.SessionTimeout(sessionTimeout), kgo.WithLogger(&clientLog{log: c.Log}),
+		// The markers of transactions have offsets too, which would otherwise show as lag.
+		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(),
+		kgo.FetchMaxBytes(fetchBytes), kgo.FetchMaxWait(fetchWait), kgo.MetadataMaxAge(findTopicsEvery),
+	})...)
+	return err
+}
+
+const (
+	// sessionTimeout is how long the partitions of a member that was killed wait for another.
+	sessionTimeout = 10 * time.Second
+	// fetchBytes bounds what one broker sends ahead, before it is decompressed.
+	fetchBytes = 8 << 20
+	// fetchWait is also how long a partition that has just been assigned may wait for a fetch of the others.
+	fetchWait       = 500 * time.Millisecond
+	findTopicsEvery = 30 * time.Second
+)
+
+// consume returns once all that was saved has been committed, or StopWithin has passed.
+func (c *consumer) consume(ctx context.Context) error {
+	saving, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	tasks, running := errgroup.WithContext(ctx)
+	defer context.AfterFunc(running, func() { time.AfterFunc(bridge.StopWithin, giveUp) })()
+	parcels := make(chan *parcel, 1)
+	tasks.Go(func() error {
+		defer close(parcels)
+		return c.newReader().read(running, parcels)
+	})
+	tasks.Go(func() error { return c.saveAll(running, saving, parcels) })
+	tasks.Go(func() error {
+		c.offsets.keepCommitting(running, c.client)
+		return nil
+	})
+	err := tasks.Wait()
+	// Leaving gives up the partitions, which commits them.
+	if failure := c.client.LeaveGroupContext(saving); failure != nil {
+		c.Log.Warn("the group was not told of the stop", "error", failure)
+	}
+	c.client.Close()
+	return err
+}
+
+// saveAll posts within saving, and ends with the parcels, or with running if it has no room for more.
+func (c *consumer) saveAll(running, saving context.Context, parcels <-chan *parcel) error {
+	// held has the positions that wait for deferred lines.
+	var held []position
+	for open := true; open; {
+		next := new(parcel)
+		if c.poster.HasRoom() {
+			next, open = take(parcels)
+		} else {
+			open = running.Err() == nil
+		}
+		if _, err := c.poster.Save(saving, &next.Batch); err != nil {
+			return err
+		}
+		if held = latest(append(held, next.reached...)); c.poster.WaitsFor == "" {
+			c.offsets.noteSaved(held)
+			held = nil
+		}
+		c.poster.Report()
+	}
+	return nil
+}
+
+// take returns an empty parcel if none comes soon, so that deferred lines are tried again.
+func take(parcels <-chan *parcel) (_ *parcel, open bool) {
+	select {
+	case next, open := <-parcels:
+		if !open {
+			next = new(parcel)
+		}
+		return next, open
+	case <-time.After(bridge.RetryPause):
+		return new(parcel), true
+	}
+}
+
+// isStop reports whether an error is only that of the command's end.
+func isStop(err error) bool {
+	return errors.Is(err, context.Canceled) || errors.Is(err, kgo.ErrClientClosed)
+}

@@ -1,0 +1,224 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"shoal/internal/tools/bridge"
+)
+
+const (
+	commitEvery   = 250 * time.Millisecond
+	commitTimeout = 5 * time.Second
+	// latestMillis is in 2255, and still fits nanoseconds. The cluster rejects it as it does any time that is far ahead.
+	latestMillis = 9e12
+	// runFormat is that of a commit's metadata.
+	runFormat = "shoal %d+%d"
+)
+
+type partitionID struct {
+	topic  string
+	number int32
+}
+
+func (id partitionID) String() string { return fmt.Sprintf("%s, partition %d", id.topic, id.number) }
+
+// partition is one for as long as it stays assigned.
+type partition struct {
+	partitionID
+	// read belongs to the reader. The others are under the lock of offsets.
+	read, saved, committed position
+}
+
+// position is a place in a partition.
+type position struct {
+	*partition
+	// next is the offset that follows it, or negative if that is not known. epoch is its leader's.
+	next  int64
+	epoch int32
+	// millis is the timestamp of the record before it, and earlier counts the records in a row before that one which have it too.
+	// They are committed with the offset, so that whoever reads on counts the same.
+	millis, earlier int64
+}
+
+// nanos is the time of the last record's readings that have none. Records of one millisecond stay apart, and in order.
+func (p position) nanos() int64 {
+	return p.millis*int64(time.Millisecond) + p.earlier*int64(time.Microsecond)
+}
+
+func (p *partition) advance(record *kgo.Record) position {
+	next := position{partition: p, next: record.Offset + 1, epoch: record.LeaderEpoch, millis: min(record.Timestamp.UnixMilli(), latestMillis)}
+	if next.millis < 0 {
+		// Its producer gave it no timestamp.
+		next.millis = time.Now().UnixMilli()
+	}
+	// The client goes back if a broker has lost records.
+	if next.millis == p.read.millis && record.Offset >= p.read.next {
+		next.earlier = p.read.earlier + 1
+	}
+	p.read = next
+	return next
+}
+
+// latest keeps the last of each partition's positions.
+func latest(positions []position) []position {
+	last := map[*partition]position{}
+	for _, p := range positions {
+		last[p.partition] = p
+	}
+	return slices.AppendSeq(positions[:0], maps.Values(last))
+}
+
+// offsets commits what has been saved of the partitions that are still assigned. Any goroutine may use it.
+type offsets struct {
+	log      *slog.Logger
+	failures clientLog
+	// committing is held throughout a commit, and is taken before mu.
+	committing, mu sync.Mutex
+	assigned       map[partitionID]*partition
+}
+
+func newOffsets(log *slog.Logger) *offsets {
+	return &offsets{log: log, failures: clientLog{log: log}, assigned: map[partitionID]*partition{}}
+}
+
+func (o *offsets) options() []kgo.Opt {
+	return []kgo.Opt{
+		kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(), kgo.OnOffsetsFetched(o.resume),
+		kgo.OnPartitionsAssigned(func(_ context.Context, _ *kgo.Client, added map[string][]int32) {
+			if len(added) > 0 {
+				o.log.Info("assigned", "partitions", added)
+			}
+		}),
+		kgo.OnPartitionsRevoked(func(ctx context.Context, client *kgo.Client, revoked map[string][]int32) {
+			o.commit(ctx, client)
+			o.drop(revoked)
+		}),
+		kgo.OnPartitionsLost(func(_ context.Context, _ *kgo.Client, lost map[string][]int32) { o.drop(lost) }),
+	}
+}
+
+// resume starts some partitions at what was committed for them.
+func (o *offsets) resume(_ context.Context, _ *kgo.Client, fetched *kmsg.OffsetFetchResponse) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, topic := range fetched.Topics {
+		for _, committed := range topic.Partitions {
+			p := &partition{partitionID: partitionID{topic.Topic, committed.Partition}, read: position{next: committed.Offset}}
+			if committed.Metadata != nil {
+				// An offset that some tool has set has none.
+				_, _ = fmt.Sscanf(*committed.Metadata, runFormat, &p.read.millis, &p.read.earlier)
+			}
+			o.assigned[p.partitionID] = p
+		}
+	}
+	return nil
+}
+
+// partition returns one of which records have just been polled.
+func (o *offsets) partition(topic string, number int32) *partition {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	id := partitionID{topic, number}
+	if o.assigned[id] == nil {
+		o.assigned[id] = &partition{partitionID: id, read: position{next: -1}}
+	}
+	return o.assigned[id]
+}
+
+// drop forgets some partitions. What is still saved of them, their next owner saves again.
+func (o *offsets) drop(partitions map[string][]int32) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for topic, numbers := range partitions {
+		for _, number := range numbers {
+			delete(o.assigned, partitionID{topic, number})
+		}
+	}
+}
+
+func (o *offsets) noteSaved(positions []position) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, p := range positions {
+		p.saved = p
+	}
+}
+
+func (o *offsets) keepCommitting(ctx context.Context, client *kgo.Client) {
+	for ; ctx.Err() == nil; bridge.Pause(ctx, commitEvery) {
+		o.commit(ctx, client)
+	}
+}
+
+func (o *offsets) due() map[partitionID]position {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	due := map[partitionID]position{}
+	for id, p := range o.assigned {
+		if p.saved != p.committed {
+			due[id] = p.saved
+		}
+	}
+	return due
+}
+
+// commit leaves what fails for the next.
+func (o *offsets) commit(ctx context.Context, client *kgo.Client) {
+	o.committing.Lock()
+	defer o.committing.Unlock()
+	due, wanted := o.due(), map[string]map[int32]kgo.EpochOffset{}
+	if len(due) == 0 {
+		return
+	}
+	for id, p := range due {
+		if wanted[id.topic] == nil {
+			wanted[id.topic] = map[int32]kgo.EpochOffset{}
+		}
+		wanted[id.topic][id.number] = kgo.EpochOffset{Epoch: p.epoch, Offset: p.next}
+	}
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	ctx = kgo.PreCommitFnContext(ctx, func(request *kmsg.OffsetCommitRequest) error {
+		for _, topic := range request.Topics {
+			for i := range topic.Partitions {
+				p := due[partitionID{topic.Topic, topic.Partitions[i].Partition}]
+				topic.Partitions[i].Metadata = new(fmt.Sprintf(runFormat, p.millis, p.earlier))
+			}
+		}
+		return nil
+	})
+	client.CommitOffsetsSync(ctx, wanted, func(_ *kgo.Client, _ *kmsg.OffsetCommitRequest, reply *kmsg.OffsetCommitResponse, err error) {
+		if err == nil {
+			err = o.noteCommitted(due, reply)
+		}
+		if err != nil && !isStop(err) && !errors.Is(err, kerr.RebalanceInProgress) {
+			o.failures.Log(kgo.LogLevelWarn, "saved records are not committed yet", "error", err)
+		}
+	})
+}
+
+func (o *offsets) noteCommitted(due map[partitionID]position, reply *kmsg.OffsetCommitResponse) (failure error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, topic := range reply.Topics {
+		for _, each := range topic.Partitions {
+			if err := kerr.ErrorForCode(each.ErrorCode); err != nil {
+				failure = err
+			} else if p, isDue := due[partitionID{topic.Topic, each.Partition}]; isDue {
+				p.committed = p
+			}
+		}
+	}
+	return failure
+}

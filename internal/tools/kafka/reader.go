@@ -1,0 +1,150 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/tools/bridge"
+)
+
+// pollRecords bounds one poll. It is about a batch of the smallest records.
+const pollRecords = 50_000
+
+// mostLanes decode about as much as one post at a time can save.
+const mostLanes = 4
+
+// parcel is the lines of some records, and how far those reach in their partitions.
+type parcel struct {
+	bridge.Batch
+	reached []position
+}
+
+// arrival is a record in its place. Its position is the one after it.
+type arrival struct {
+	*kgo.Record
+	position
+}
+
+// reader turns what has been fetched into parcels.
+type reader struct {
+	*consumer
+	lanes []*lane
+	// notes starts the next parcel.
+	notes bridge.Batch
+	// hasWorked says that a record has come, so that a later refusal is no wrong setting.
+	hasWorked bool
+	failures  clientLog
+}
+
+func (c *consumer) newReader() *reader {
+	r := &reader{consumer: c, failures: clientLog{log: c.Log}}
+	for range min(runtime.GOMAXPROCS(0), mostLanes) {
+		r.lanes = append(r.lanes, c.newLane())
+	}
+	return r
+}
+
+// read goes on until ctx ends, or a setting turns out to be wrong.
+func (r *reader) read(ctx context.Context, parcels chan<- *parcel) (err error) {
+	var polled []arrival
+	for err == nil && ctx.Err() == nil {
+		clear(polled)
+		polled, err = r.poll(ctx, polled[:0])
+		for rest := polled; err == nil && (len(rest) > 0 || len(r.notes.Refused) > 0); {
+			var next *parcel
+			if next, rest, err = r.decodeSome(ctx, rest); err != nil {
+				break
+			}
+			select {
+			case parcels <- next:
+			case <-ctx.Done():
+				return nil
+			}
+		}
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// poll appends the next records. No partition changes hands until they have their places.
+func (r *reader) poll(ctx context.Context, polled []arrival) (_ []arrival, refusal error) {
+	fetches := r.client.PollRecords(ctx, pollRecords)
+	defer r.client.AllowRebalance()
+	fetches.EachPartition(func(fetched kgo.FetchTopicPartition) {
+		if fetched.Err != nil {
+			refusal = errors.Join(refusal, r.noteFailure(fetched))
+		}
+		if len(fetched.Records) == 0 {
+			return
+		}
+		r.hasWorked = true
+		p := r.offsets.partition(fetched.Topic, fetched.Partition)
+		if lost := min(fetched.LogStartOffset, fetched.Records[0].Offset) - p.read.next; lost > 0 && p.read.next >= 0 {
+			r.notes.Counts.Missed += lost
+			r.notes.Record(p.String(), nil, fmt.Errorf("a gap: the broker deleted the offsets from %d to %d before they were read", p.read.next, p.read.next+lost-1))
+		}
+		for _, record := range fetched.Records {
+			polled = append(polled, arrival{record, p.advance(record)})
+		}
+	})
+	return polled, refusal
+}
+
+// noteFailure returns an error that shows a wrong setting. The client goes on after any.
+func (r *reader) noteFailure(fetched kgo.FetchTopicPartition) error {
+	_, isLoss := errors.AsType[*kgo.ErrDataLoss](fetched.Err)
+	switch {
+	case isStop(fetched.Err):
+	case isRefusal(fetched.Err) && !r.hasWorked:
+		return fmt.Errorf("the broker refuses: %w", fetched.Err)
+	case isLoss:
+		r.notes.Record(fetched.Topic, nil, fetched.Err)
+	default:
+		r.failures.Log(kgo.LogLevelWarn, "trying the brokers again", "topic", fetched.Topic, "error", fetched.Err)
+	}
+	return nil
+}
+
+// decodeSome returns a parcel of the first records, and the others.
+func (r *reader) decodeSome(ctx context.Context, polled []arrival) (next *parcel, rest []arrival, _ error) {
+	next, r.notes = &parcel{Batch: r.notes}, bridge.Batch{}
+	const restOfLine = 32
+	for bytes := 0; len(polled) > 0 && bytes < bridge.BatchBytes; polled = polled[1:] {
+		a := &polled[0]
+		if bytes += len(a.Key) + len(a.Value) + restOfLine; !a.Attrs.IsControl() {
+			l := r.laneOf(a)
+			l.records = append(l.records, a)
+		}
+		if last := len(next.reached) - 1; last >= 0 && next.reached[last].partition == a.partition {
+			next.reached[last] = a.position
+		} else {
+			next.reached = append(next.reached, a.position)
+		}
+	}
+	var decoding errgroup.Group
+	for _, l := range r.lanes {
+		decoding.Go(func() error { return l.decodeAll(ctx) })
+	}
+	err := decoding.Wait()
+	for _, l := range r.lanes {
+		next.Add(&l.out)
+		l.records = l.records[:0]
+	}
+	return next, polled, err
+}
+
+// laneOf keeps a device's records in one lane, and so in order.
+func (r *reader) laneOf(a *arrival) *lane {
+	if r.sources.key == nil {
+		return r.lanes[(xxhash.Sum64String(a.Topic)+uint64(a.Partition))%uint64(len(r.lanes))]
+	}
+	return r.lanes[xxhash.Sum64(a.Key)%uint64(len(r.lanes))]
+}

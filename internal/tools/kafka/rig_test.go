@@ -1,0 +1,127 @@
+package kafka
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tools/bridge"
+)
+
+const topic, group = "telemetry", "plant"
+
+// sent is 2024-03-13T10:00:00Z.
+var sent = time.Unix(1710324000, 0)
+
+// rig is some brokers and a cluster.
+type rig struct {
+	t       testing.TB
+	brokers *kfake.Cluster
+	cluster *nodetest.Cluster
+	conn    *pgx.Conn
+	config  Config
+}
+
+func newRig(t testing.TB, nodes int, partitions int32, options ...kfake.Opt) *rig {
+	brokers, err := kfake.NewCluster(append(options, kfake.NumBrokers(2), kfake.SeedTopics(partitions, topic))...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(brokers.Close)
+	r := &rig{t: t, brokers: brokers, cluster: nodetest.Start(t, nodes)}
+	r.conn = r.cluster.Connect(0)
+	r.config = Config{
+		Brokers: Brokers{Addresses: brokers.ListenAddrs()}, Topics: []string{topic}, RecordKey: "{plant}/{line}/{device}", Group: group,
+		Settings: bridge.Settings{
+			Format: "json", Table: "readings", Precision: time.Nanosecond, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+			Cluster: bridge.Cluster{URLs: []string{r.cluster.HTTPURL(0)}, Token: r.rows("SELECT shoal.create_token('kafka', 'ingest')")},
+		},
+	}
+	return r
+}
+
+// start runs a member, and returns what stops it.
+func (r *rig) start() (stop func() (bridge.Counts, error)) {
+	ctx, cancel := context.WithCancel(r.t.Context())
+	var counts bridge.Counts
+	var err error
+	var running sync.WaitGroup
+	config := r.config
+	running.Go(func() { counts, err = Run(ctx, config) })
+	stop = func() (bridge.Counts, error) {
+		cancel()
+		running.Wait()
+		return counts, err
+	}
+	r.t.Cleanup(func() { _, _ = stop() })
+	return stop
+}
+
+func (r *rig) producer(options ...kgo.Opt) *kgo.Client {
+	client, err := kgo.NewClient(append([]kgo.Opt{kgo.SeedBrokers(r.brokers.ListenAddrs()...), kgo.DefaultProduceTopic(topic)}, options...)...)
+	r.must(err)
+	r.t.Cleanup(client.Close)
+	return client
+}
+
+func record(key, value string) *kgo.Record {
+	return &kgo.Record{Key: []byte(key), Value: []byte(value), Timestamp: sent}
+}
+
+func (r *rig) send(records ...*kgo.Record) {
+	r.t.Helper()
+	r.must(r.producer().ProduceSync(r.t.Context(), records...).FirstErr())
+}
+
+func (r *rig) must(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) rows(query string) string {
+	r.t.Helper()
+	rows, _ := r.conn.Query(r.t.Context(), query)
+	texts, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	r.must(err)
+	return strings.Join(texts, "; ")
+}
+
+// everything lists the readings, with their microseconds after sent.
+const everything = `SELECT concat_ws(' ', concat_ws('/', plant, line, device), sensor, (date_part('epoch', ts - '2024-03-13 10:00Z') * 1e6)::int8, value) FROM readings ORDER BY plant, line, device, sensor, ts`
+
+func (r *rig) expect(query string, want ...string) {
+	r.t.Helper()
+	if got := r.rows(query); got != strings.Join(want, "; ") {
+		r.t.Errorf("%s gave\n%s\nwant\n%s", query, got, strings.Join(want, "; "))
+	}
+}
+
+func (r *rig) await(done func() bool) {
+	for !done() {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// committed returns the sum of the group's offsets.
+func (r *rig) committed() (total int64) {
+	if info := r.brokers.GroupInfo(group); info != nil {
+		for _, partitions := range info.Commits {
+			for _, commit := range partitions {
+				total += commit.Offset
+			}
+		}
+	}
+	return total
+}
+
+func (r *rig) awaitCommitted(total int64) { r.await(func() bool { return r.committed() == total }) }
