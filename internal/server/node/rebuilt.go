@@ -121,9 +121,14 @@ func (n *Node) surveyMissed(ctx context.Context) error {
 	return n.awaitEntries(ctx, ranges)
 }
 
+// isStuck reports whether a range can make no repair until another node returns. An election among voters that answer is soon over.
+func isStuck(r backend.RangeStatus) bool {
+	return r.Leader == 0 && len(r.Silent)+len(r.Lacking)+len(r.Awaited) > 0
+}
+
 // isDueToJoin reports whether a range has two voters, as after a demotion, and has yet to choose a third that this node could be.
 func (n *Node) isDueToJoin(view *meta.View, r backend.RangeStatus) bool {
-	if r.Leader == 0 || len(r.Range.Replicas) != backend.WantedVoters-1 {
+	if isStuck(r) || len(r.Range.Replicas) != backend.WantedVoters-1 {
 		return false
 	}
 	own, _ := view.Node(n.ID())
@@ -139,7 +144,7 @@ func (n *Node) isDueToJoin(view *meta.View, r backend.RangeStatus) bool {
 // The next machine to go could take the range's majority.
 func (n *Node) hasLeftShort(r backend.RangeStatus) bool {
 	voters := len(slices.DeleteFunc(slices.Clone(r.Range.Replicas), func(m topology.Replica) bool { return m.Role != topology.Voter }))
-	if _, listed := r.Range.ReplicaOn(n.ID()); listed || r.Leader == 0 || voters >= backend.WantedVoters || voters == len(r.Range.Replicas) {
+	if _, listed := r.Range.ReplicaOn(n.ID()); listed || isStuck(r) || voters >= backend.WantedVoters || voters == len(r.Range.Replicas) {
 		return false
 	}
 	return slices.ContainsFunc(n.heldAtStart, func(held *topology.Range) bool {
