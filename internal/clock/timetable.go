@@ -14,7 +14,7 @@ import (
 const (
 	// A relay with shorter pauses than leastPeriod keeps no timetable.
 	leastPeriod               = 3 * time.Millisecond
-	leastSpacing, mostSpacing = 80 * time.Microsecond, 1280 * time.Microsecond
+	leastSpacing, mostSpacing = Tick / 16, Tick
 	// A round takes a relay as long as it takes a keeper to answer fewestRelays.
 	fewestRelays = 12
 	// Each usual relay gets one of every refreshRounds, so that what is known of it stays true.
@@ -39,16 +39,16 @@ type timetable struct {
 	spacing time.Duration
 }
 
-// planRounds spaces all relays' rounds by about a quarter of a round trip, or half that for quick ones. A busy keeper's round trips
+// planRounds spaces all relays' rounds by about a third of a round trip, or less for quick ones. A busy keeper's round trips
 // are longer, so it gets fewer. The spacing only halves or doubles, so that relays mostly agree on it, and keep their turns.
 func (r *reader) planRounds(now time.Duration) {
-	wanted := r.distance / 4
+	wanted := r.typical / 3
 	if r.quick {
-		wanted /= 2
+		wanted = wanted * 2 / 3
 	}
-	if r.spacing = cmp.Or(r.spacing, leastSpacing); wanted > 7*r.spacing/4 && r.spacing < mostSpacing {
+	if r.spacing = cmp.Or(r.spacing, leastSpacing); wanted > 3*r.spacing/2 && r.spacing < mostSpacing {
 		r.spacing *= 2
-	} else if wanted < 2*r.spacing/3 && r.spacing > leastSpacing {
+	} else if wanted < 3*r.spacing/5 && r.spacing > leastSpacing {
 		r.spacing /= 2
 	}
 	period := Ticks(time.Duration(max(r.seat.Of, fewestRelays)) * r.spacing)
@@ -123,7 +123,7 @@ func (r *reader) board(now time.Duration) (*route, time.Duration) {
 	if best == nil {
 		return nil, 0
 	}
-	lateAt := call + best.trip*7/5
+	lateAt := call + best.trip*5/4
 	best.lateAt = cmp.Or(best.lateAt, lateAt)
 	return best, lateAt
 }
