@@ -65,6 +65,8 @@ type NodeStatus struct {
 	topology.Node
 	State  NodeState
 	Keeper bool
+	// HoldsMeta says that the node has a replica of the meta range.
+	HoldsMeta bool
 	// Silent says that the node has stopped answering, which the state of a draining one does not.
 	Silent bool
 	// MachineSilent says that the node is dead, and that its machine has for as long not even refused a connection. It is false for one of release 0.5.0.

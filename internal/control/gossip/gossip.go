@@ -148,6 +148,9 @@ func (g *Gossip) memberLocked(now time.Duration, view *meta.View, node meta.Node
 	known := g.table.entry(node.ID)
 	member := Member{NodeStatus: backend.NodeStatus{Node: node.Node, State: backend.NodeLive, Keeper: view.Keepers.Contains(node.ID), NodeLoad: known.load}}
 	member.LoadAge = now - known.beatAt
+	if view.Meta != nil {
+		_, member.HoldsMeta = view.Meta.ReplicaOn(node.ID)
+	}
 	if known.load.Cores == 0 {
 		member.LoadAge = Unheard
 	}

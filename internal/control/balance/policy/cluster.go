@@ -37,6 +37,8 @@ type Cluster struct {
 	cellWeights, cellSizes, cellRoom map[Cell]int64
 	// unfit holds the nodes that a pool leaves out whatever its size.
 	unfit map[topology.NodeID]bool
+	// inUse holds the machines that are in the pool, or have a replica or a role.
+	inUse map[string]bool
 	// outage means that the pool has lost so many nodes, as with a zone, that its cells say nothing of where data belongs.
 	outage bool
 	// cpu and work are means over the part of the pool that is in use. weight is what each
@@ -76,6 +78,13 @@ func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
 	c.pool, c.core = choosePool(c.live, cells, needed.forLoad, poolSlack), choosePool(c.live, cells, needed.forData, 1)
 	if len(c.pool) < len(c.live) {
 		c.unfit = unfit
+	}
+	c.inUse = map[string]bool{}
+	for _, node := range c.pool {
+		c.inUse[node.Machine] = true
+	}
+	for _, node := range c.live {
+		c.inUse[node.Machine] = c.inUse[node.Machine] || node.Keeper || node.Hub || node.Replicas > 0
 	}
 	c.outage = c.cells != nil && countSilent(nodes, c.live) > max(len(c.live)/outageShare, 2)
 	ranges, holders, forData := 0, 0.0, float64(len(c.core))

@@ -21,6 +21,7 @@ import (
 // gossip lets them, and no one has to decide it.
 
 const (
+	crowdNodes = 128
 	// sensorsPerCore is what a node of the pool should hold. One core loads or copies that many in a second or two.
 	sensorsPerCore = 70_000
 	// coresPerThread is how many of its machine's cores each of a node's own can keep in use.
@@ -86,10 +87,11 @@ func quantile(nodes []*backend.NodeStatus, q float64, measure func(*backend.Node
 }
 
 // unfitNodes returns those on the machines of the clock's keepers, and the rest of any cell that is too small without them.
+// In a crowd, the meta range's machines are busy with every node's calls, and count the same.
 func unfitNodes(nodes []backend.NodeStatus, cells map[topology.NodeID]Cell) map[topology.NodeID]bool {
 	keepsClock, others, unfit := map[string]bool{}, map[Cell]int{}, map[topology.NodeID]bool{}
 	for i := range nodes {
-		if nodes[i].Keeper {
+		if nodes[i].Keeper || nodes[i].HoldsMeta && len(nodes) > crowdNodes {
 			keepsClock[nodes[i].Machine] = true
 		}
 	}

@@ -84,6 +84,14 @@ func (c *Cluster) leastNeeded(r *Range) topology.NodeID {
 // placeForRepair picks a node in the range's home if it can, then a roomy one, and then any
 // that can hold the range. Shunned nodes come last.
 func (p *Planner) placeForRepair(r *Range, from topology.NodeID, c *Cluster) *backend.NodeStatus {
+	if r.ID == topology.MetaRange && len(c.nodes) > crowdNodes {
+		// The pool would otherwise move a cell's data away from it.
+		spare := *c
+		spare.pool = slices.DeleteFunc(slices.Clone(c.live), func(node *backend.NodeStatus) bool { return c.inUse[node.Machine] })
+		if to := spare.placeVoter(r, from, p.random, byWeight, c.isRoomy); to != nil {
+			return to
+		}
+	}
 	atHome := c.atHome(r)
 	roomyAtHome := func(node *backend.NodeStatus) bool { return atHome(node) && c.isRoomy(node) }
 	bearsAtHome := func(node *backend.NodeStatus) bool { return atHome(node) && c.canBear(node) }

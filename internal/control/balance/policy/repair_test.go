@@ -239,3 +239,20 @@ func TestARangeThatIsHeldForAMergeStillGetsAReturnedZonesVoter(t *testing.T) {
 		t.Errorf("the step is %+v", step)
 	}
 }
+
+func TestACrowdKeepsItsDataAndItsMetaRangeApart(t *testing.T) {
+	var machines []string
+	for i := range 2 * crowdNodes {
+		machines = append(machines, string(rune('a'+i%3))+strings.Repeat("+", i/3))
+	}
+	nodes := nodesAt(strings.Join(machines, " "))
+	nodes[1].HoldsMeta, nodes[30].State = true, backend.NodeDead
+	c, meta := NewCluster(nodes, true), settledOn(2, 31, 32, 33, 34)
+	if step, _ := repairOf(settledOn(1, 2, 3), c); step.Kind != Move || step.To <= 3 {
+		t.Errorf("a range beside a voter of the meta range takes the step %+v", step)
+	}
+	meta.ID = topology.MetaRange
+	if step, _ := repairOf(meta, c); step.From != 31 || slices.Contains(c.pool, c.node(step.To)) {
+		t.Errorf("the meta range takes the step %+v", step)
+	}
+}
