@@ -47,6 +47,7 @@ import (
 	"shoal/internal/router/txn"
 	"shoal/internal/router/verdicts"
 	"shoal/internal/system/cpu"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
@@ -93,6 +94,8 @@ type Config struct {
 type Copies interface {
 	serve.Copies
 	gather.Copier
+	// Expect is that of forward.Forwarder.
+	Expect(keys.Key)
 }
 
 // Executor runs query fragments, and merges their results for other nodes.
@@ -152,7 +155,7 @@ func New(config Config) *Router {
 		Node: config.Node, Cores: config.Cores, CPU: config.CPU, Host: config.Host, Copies: config.Copies, Open: config.Open, Directory: config.Directory,
 		Executor: config.Executor, Meter: config.Meter, Room: config.Room, Sealer: config.Sealer, Scheduler: config.Scheduler, Sender: sender, Admission: r.admission,
 		Catalog: r.NewestCatalog, Transactions: r.Coordinator, Tuning: config.Tuning, Forwarder: &forward.Forwarder{
-			Asker: r.Asker, Clock: config.Clock, Scheduler: config.Scheduler, Admission: r.admission,
+			Asker: r.Asker, Clock: config.Clock, Scheduler: config.Scheduler, Admission: r.admission, Expect: config.Copies.Expect,
 			Combine: config.Executor.Combine, ReplyBytes: cmp.Or(config.Tuning.RelayBytes, defaultRelayBytes),
 		},
 	})
@@ -163,6 +166,7 @@ func New(config Config) *Router {
 type onlyReplicas struct{ *replica.Host }
 
 func (onlyReplicas) Asked(*topology.Range) {}
+func (onlyReplicas) Expect(keys.Key)       {}
 func (onlyReplicas) Late(*topology.Range)  {}
 
 // UseRoutes is that of choose.View. It is called every second or two, and then keeps the servers' links open.

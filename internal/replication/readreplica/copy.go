@@ -37,6 +37,7 @@ type readReplica struct {
 
 	waiters []waiter
 	savedAt time.Duration
+	reads   rate
 	// readAt is when the copy last had a reader, and readBelowAt when it last heard of a read replica's.
 	readAt, readBelowAt time.Duration
 }
@@ -209,6 +210,7 @@ func (h *Host) tickReadReplica(f *feed) {
 		reads := c.local.TakeReads()
 		if reads > 0 {
 			c.demand.Reads, c.readAt = c.demand.Reads+reads, h.now
+			c.reads.add(h.now, reads)
 		}
 		// Each read pays for a while, so that a chance burst does not keep a copy that is seldom read.
 		keepAbove := max(h.config.Tuning.FewestReads*2, min(c.wish.reads, h.config.Tuning.ProfitableReads)) / 3

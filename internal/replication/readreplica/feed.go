@@ -74,6 +74,10 @@ type child struct {
 	resends int
 	// stands means that it is a standing copy.
 	stands bool
+	// One that may doze wants marks until awakeUntil, and until they have closed awaited.
+	mayDoze    bool
+	awakeUntil time.Duration
+	awaited    topology.Stamp
 }
 
 func (f *feed) started() bool { return f.head.Range != nil }
@@ -115,7 +119,9 @@ func (h *Host) raiseClosed(f *feed, closed topology.Stamp, spare time.Duration) 
 	before := f.head.Closed
 	f.head.Closed = closed
 	for _, c := range f.children {
-		h.queue(c.node, f.closedMessage())
+		if !c.dozes(h.now, before) {
+			h.queue(c.node, f.closedMessage(), false)
+		}
 	}
 	h.flushFor(f, before, spare)
 }
@@ -124,8 +130,8 @@ func (h *Host) raiseClosed(f *feed, closed topology.Stamp, spare time.Duration) 
 // Anything else leaves with the next frame or tick.
 func (h *Host) flushFor(f *feed, before topology.Stamp, spare time.Duration) {
 	switch {
-	case len(f.children) == 0 || f.head.Closed <= before || !f.head.Ahead && f.awaited <= before:
-	case f.awaited <= before && f.children[0].stands && len(h.feeds) > fewFeeds:
+	case !slices.ContainsFunc(f.children, func(c *child) bool { return !c.dozes(h.now, before) }) || f.head.Closed <= before || !f.head.Ahead && f.awaited <= before:
+	case f.awaited <= before && f.readReplica == nil && f.children[0].stands && len(h.feeds) > fewFeeds:
 		h.flushTogether()
 	case f.awaited <= before:
 		h.flushWithin(spare)
@@ -143,7 +149,7 @@ func (h *Host) extend(f *feed, e replica.Entry, encoded []byte) {
 	e.Writes, e.Pieces, e.Closed = nil, nil, max(e.Closed, f.head.Closed)
 	f.head, f.recent, f.recentBytes = e, append(f.recent, keptEntry{e.Term, encoded, h.now}), f.recentBytes+len(encoded)
 	for _, c := range f.children {
-		h.queue(c.node, message{kind: kindEntry, rangeID: f.id, payload: encoded})
+		h.queue(c.node, message{kind: kindEntry, rangeID: f.id, payload: encoded}, c.dozes(h.now, before.Closed) && e.Range == before.Range)
 	}
 	if h.flushFor(f, before.Closed, 0); e.Range != before.Range || e.Ahead != before.Ahead {
 		h.flushSoon()
@@ -227,6 +233,7 @@ func (h *Host) handleFromChild(f *feed, m *message) {
 
 func (h *Host) handleReport(f *feed, c *child, m *message) {
 	h.addDemand(f, m.demand)
+	h.noteDozing(f, c, m)
 	if m.demand.Stamp > topology.Stamp(m.number) {
 		// What its readers wait for may be queued.
 		h.flushSoon()

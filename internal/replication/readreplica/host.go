@@ -39,7 +39,8 @@ type Host struct {
 	standing
 	// leaving holds the dropped copies whose data a job still uses.
 	leaving []*readReplica
-	// The frames of outbox may wait for within.
+	// The frames of outbox may wait for within, and those for dozing copies until rouseAt.
+	rouseAt time.Duration
 	outbox  []frame
 	within  time.Duration
 	scratch []byte
@@ -53,6 +54,8 @@ type Host struct {
 type frame struct {
 	to   topology.NodeID
 	data []byte
+	// dozing means that all of it is for copies that doze.
+	dozing bool
 }
 
 // New returns a Host that is ready for Receive.
@@ -180,7 +183,7 @@ func (h *Host) handle(m *message) {
 
 // send queues a message behind the steps already posted, so that they share a frame for each node.
 func (h *Host) send(to topology.NodeID, m message) {
-	h.queue(to, m)
+	h.queue(to, m, false)
 	h.flushSoon()
 }
 
@@ -205,21 +208,29 @@ func (h *Host) flushTogether() {
 	}
 }
 
-// queue is send for a message that can wait for another, or for the next tick.
-func (h *Host) queue(to topology.NodeID, m message) {
+// queue is send for a message that can wait for another, or for the next tick. One for a dozing copy waits longer.
+func (h *Host) queue(to topology.NodeID, m message, dozing bool) {
 	i := slices.IndexFunc(h.outbox, func(queued frame) bool { return queued.to == to })
 	if i < 0 {
 		i = len(h.outbox)
 		// The slot may still have the memory of an earlier frame.
 		h.outbox = slices.Grow(h.outbox, 1)[:i+1]
-		h.outbox[i] = frame{to, h.outbox[i].data[:0]}
+		h.outbox[i] = frame{to, h.outbox[i].data[:0], true}
 	}
-	h.outbox[i].data = m.append(h.outbox[i].data)
+	queued := &h.outbox[i]
+	queued.data = m.append(queued.data)
+	queued.dozing = queued.dozing && dozing && len(queued.data) < dozeBytes
 }
 
 func (h *Host) flush() {
 	const maxSpareBytes = 64 << 10
+	kept := 0
 	for i, queued := range h.outbox {
+		if queued.dozing {
+			h.outbox[i], h.outbox[kept] = h.outbox[kept], queued
+			kept++
+			continue
+		}
 		if h.within > 0 {
 			h.config.Network.SendWithin(queued.to, queued.data, h.within)
 		} else {
@@ -229,7 +240,7 @@ func (h *Host) flush() {
 			h.outbox[i].data = nil
 		}
 	}
-	h.outbox, h.within, h.flushPosted = h.outbox[:0], 0, false
+	h.outbox, h.within, h.flushPosted = h.outbox[:kept], 0, false
 }
 
 func (h *Host) sendBulk(to topology.NodeID, m message) {
@@ -289,6 +300,12 @@ func (h *Host) tick() {
 		}
 	}
 	h.loadMissing()
+	if h.now >= h.rouseAt || len(h.feeds) == 0 {
+		h.rouseAt = h.now + dozeInterval - tickInterval/2
+		for i := range h.outbox {
+			h.outbox[i].dozing = false
+		}
+	}
 	h.flushSoon()
 	if len(h.feeds) == 0 {
 		h.ticking, h.scratch = false, nil

@@ -21,7 +21,7 @@ const (
 	// kindStandby asks a voter to keep recent entries, in case the sender's feeder fails.
 	kindStandby
 	// kindReport brings the demand of the sender's subtree, whose last entry is index and closes number. flag says that
-	// a later one came out of turn.
+	// a later one came out of turn. With urgent, the sender wants marks unasked only for the next hops milliseconds.
 	kindReport
 	// kindPull says that the sender has index chunks of snapshot number. flag asks for the next again.
 	kindPull

@@ -102,6 +102,17 @@ func (h *Host) loadMissing() {
 	}
 }
 
+// loadFor starts a standing copy out of turn, for another server that this one is to feed. It returns nil if that is not missing.
+func (h *Host) loadFor(id topology.RangeID) *feed {
+	i := slices.IndexFunc(h.missing, func(r *topology.Range) bool { return r.ID == id })
+	if i < 0 || !h.place.HasRoom() {
+		return nil
+	}
+	described := h.missing[i]
+	h.missing = slices.Delete(h.missing, i, i+1)
+	return h.follow(described, wish{})
+}
+
 // rehome takes a standing copy back to its own feeder, so that a node's entries share frames and stay in its zone.
 // It leaves the other first, since a read replica that is being fed cannot tell which nodes are below it.
 func (h *Host) rehome(f *feed) {

@@ -31,6 +31,9 @@ func (h *Host) handleSubscriber(f *feed, m *message) {
 	if f == nil && h.config.Replicas.LookupID(m.rangeID) != nil {
 		f = h.addReplicaFeed(m.rangeID)
 	}
+	if f == nil && m.kind == kindSubscribe && m.urgent && m.index == 0 {
+		f = h.loadFor(m.rangeID)
+	}
 	if f != nil && f.readReplica == nil && (m.kind == kindStandby || m.index == 0 && m.hops == 0) {
 		f.usedAt = h.now
 		f.noteSuitor(suitor{m.from, h.now + 2*askAgainAfter})
@@ -55,7 +58,9 @@ func (h *Host) subscribe(f *feed, m *message) {
 	f.waiting = slices.DeleteFunc(f.waiting, func(other *message) bool { return other.from == m.from })
 	switch {
 	case !f.started(), m.index != 0 && m.demand.Stamp == 0 && !f.improvesOn(m):
-		f.waiting = append(f.waiting, m)
+		if f.waiting = append(f.waiting, m); f.started() && h.wake(f, nudgeFor) {
+			h.report(f, false)
+		}
 	case f.readReplica == nil && !votes(f.head.Range, h.config.Node):
 		h.send(m.from, message{kind: kindGone, rangeID: f.id})
 	case m.index == 0 && m.hops == 0 && !h.worthCopying(f, m), h.now < f.tooLargeUntil:
@@ -80,7 +85,8 @@ func (h *Host) subscribe(f *feed, m *message) {
 }
 
 func (h *Host) addChild(f *feed, node topology.NodeID, stands bool) *child {
-	c := &child{node: node, heardAt: h.now, stands: stands}
+	// A standing one is awake until its first report, and wakes this one if it needs to.
+	c := &child{node: node, heardAt: h.now, stands: stands, mayDoze: stands, awakeUntil: h.now + steadyFor}
 	f.children = append(f.children, c)
 	return c
 }
@@ -150,15 +156,15 @@ func (f *feed) isCrowded(now time.Duration) bool {
 // spanDigest lets a voter tell that a subscriber has not heard of a split or a merge.
 func spanDigest(span keys.Span) uint64 { return uint64(crc32.ChecksumIEEE(keys.AppendSpan(nil, span))) }
 
-// improvesOn reports whether a read replica would gain by taking its entries from this feed. A replica
-// is never below it in the tree, so one that is level will do if the read replica has no feeder.
+// improvesOn reports whether a read replica would gain by taking its entries from this feed. A replica, or a
+// copy that one feeds, is never below it in the tree. So one that is level will do if the read replica has no feeder.
 func (f *feed) improvesOn(m *message) bool {
 	switch {
 	case replica.MayBeRecoveredBetween(m.term, f.head.Term):
 		return true
 	case replica.MayBeRecoveredBetween(f.head.Term, m.term):
 		return false
-	case f.readReplica == nil && m.demand.Stamp == 0:
+	case (f.readReplica == nil || m.urgent && f.depth() == 1 && f.readReplica.feeder != 0) && m.demand.Stamp == 0:
 		return f.head.Index >= m.index
 	}
 	return f.isAheadOf(m) && f.head.Closed >= m.demand.Stamp
@@ -174,7 +180,7 @@ func (h *Host) redirect(f *feed, m *message) bool {
 		others = votersExcept(f.head.Range, h.config.Node)
 	}
 	// A read replica that has no feeder is level with all others while the range is quiet.
-	if len(others) == 0 && len(f.children) >= h.fanOut(m) && m.hops < maxHops && f.isAheadOf(m) {
+	if len(others) == 0 && len(f.children) >= h.fanOut(m) && m.hops < maxHops && (f.isAheadOf(m) || m.urgent) {
 		for _, c := range f.children {
 			// So each zone's copies hang together, and the loss of another breaks few of their links.
 			if h.config.Distance(m.from, c.node) == 0 || len(f.children) >= h.fanOut(m)+farChildren {
@@ -201,10 +207,10 @@ func (h *Host) nearest(readReplica topology.NodeID, nodes []topology.NodeID) []t
 	return slices.DeleteFunc(nodes, func(node topology.NodeID) bool { return h.config.Distance(readReplica, node) > least })
 }
 
-// fanOut lets a voter feed all the servers of its zone, and half those of a voter that is lost. A level between would make them all late.
+// fanOut leaves room for a few standing copies whose own feeders have failed.
 func (h *Host) fanOut(subscription *message) int {
 	if subscription.urgent {
-		return 10 * h.config.Tuning.FanOut
+		return 2 * h.config.Tuning.FanOut
 	}
 	return h.config.Tuning.FanOut
 }

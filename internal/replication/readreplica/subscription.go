@@ -67,6 +67,8 @@ type subscription struct {
 	// lateSince is when that stamp was first not closed, or 0.
 	lateSince                      time.Duration
 	reportedAt, standbyAt, entryAt time.Duration
+	// A copy that may doze last stopped doing so at wokenAt, and gets marks until awakeUntil.
+	wokenAt, awakeUntil time.Duration
 }
 
 // follow subscribes to a range and returns its feed, or nil if the node has a copy of it or no room for one.
@@ -178,7 +180,7 @@ func (h *Host) loseFeeder(f *feed) {
 	h.search(f)
 }
 
-// handleDenial takes a candidate's word that it has nothing to feed.
+// handleDenial takes a candidate's word that it has nothing to feed the copy from.
 func (h *Host) handleDenial(f *feed) {
 	c := f.readReplica
 	if !slices.Contains(h.feeders(f.described()), c.candidate) {
@@ -186,9 +188,11 @@ func (h *Host) handleDenial(f *feed) {
 	}
 	c.candidate = 0
 	switch {
+	case c.feeder != 0:
+		// It is only late, and the others may have yet to apply a split.
 	case c.denials >= maxDenials:
-		h.giveUp(f, "no voter has the range")
-	case c.feeder == 0:
+		h.giveUp(f, "no voter can feed it")
+	default:
 		h.search(f)
 	}
 }
@@ -236,7 +240,8 @@ func (h *Host) handleFromFeeder(f *feed, m *message) {
 		h.askCandidate(f, m.node, m.hops+1)
 	case m.kind == kindGone && fed:
 		h.loseFeeder(f)
-	case m.kind == kindGone && searching && c.candidate == m.from:
+	case searching && c.candidate == m.from && (m.kind == kindGone || m.kind == kindDecline && !m.flag && c.stands && c.data != nil):
+		// Another may have the entries that a standing copy lacks.
 		h.handleDenial(f)
 	case m.kind == kindDecline && (fed && c.load != nil || searching && c.feeder == 0):
 		if m.flag {
@@ -324,7 +329,7 @@ func (h *Host) addDemand(f *feed, demand replica.Demand) {
 	if c.demand = c.demand.Add(demand); unasked || demand.Reads > 0 {
 		c.readBelowAt = h.now
 	}
-	if unasked && (!f.head.Ahead || h.now-max(c.entryAt, c.reportedAt) >= askInterval) {
+	if unasked && (h.wake(f, nudgeFor) || !f.head.Ahead || h.now-max(c.entryAt, c.reportedAt) >= askInterval) {
 		h.report(f, false)
 	}
 	h.checkLate(f)
@@ -332,7 +337,11 @@ func (h *Host) addDemand(f *feed, demand replica.Demand) {
 
 func (h *Host) report(f *feed, gap bool) {
 	c := f.readReplica
-	h.tellFeeder(f, message{kind: kindReport, index: f.head.Index, number: uint64(f.head.Closed), flag: gap, demand: c.demand})
+	m := message{kind: kindReport, index: f.head.Index, number: uint64(f.head.Closed), flag: gap, demand: c.demand}
+	if length := h.awakeFor(f); f.mayDoze() {
+		m.urgent, m.hops = true, int(length/time.Millisecond)
+	}
+	h.tellFeeder(f, m)
 	if c.demand.Reads >= hotReport {
 		c.rehomeAt = max(c.rehomeAt, h.now+2*reportInterval)
 	}

@@ -65,7 +65,7 @@ func (n *Node) useShare(plan roles.Plan, live []topology.NodeID) *standingPlace 
 		}
 		return nil
 	}
-	place := &standingPlace{roles.Place{Self: n.ID(), Shares: plan.Shares, Own: plan.Own, Live: live, Distance: n.distance}, n}
+	place := &standingPlace{roles.Place{Self: n.ID(), Shares: plan.Shares, Own: plan.Own, Team: plan.Team, Live: live, Distance: n.distance}, n}
 	for _, local := range n.readReplicas.Copies() {
 		n.directory.Learn(local.Range, 0)
 	}

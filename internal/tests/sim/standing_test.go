@@ -200,3 +200,29 @@ func TestCopiesThatWereCutOffForLongAreLoadedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyThatNobodyReadsGetsFewFramesAndItsFirstReaderWaitsLittle(t *testing.T) {
+	stageStanding(t, func(c *crowd) {
+		c.node(5).server.usePlace(&place{feeders: []topology.NodeID{4}, every: 1})
+		c.clients.sleep(time.Second)
+		c.handOver(6)
+		for id := topology.NodeID(firstReader); id < lastReader; id++ {
+			c.reads[id] = c.startLoad(10*time.Millisecond, c.guessing(id))
+		}
+		c.clients.sleep(time.Second)
+		read, unread := c.node(6).server, c.node(5).server
+		many, few := read.readReplicaFrames, unread.readReplicaFrames
+		c.clients.sleep(time.Second)
+		if many, few = read.readReplicaFrames-many, unread.readReplicaFrames-few; few > 10 || many < 50 {
+			t.Errorf("in a second, a server that was read got %d frames, and one that was not %d", many, few)
+		}
+		c.node(lastReader).server.usePlace(&place{routes: choose.Routes{Servers: [][]topology.NodeID{{5}}}})
+		for range 10 {
+			c.clients.sleep(130 * time.Millisecond)
+			began := c.now
+			if c.expect("a first read", c.guessing(lastReader)); c.now-began > 6*time.Millisecond {
+				t.Errorf("a first read took %v", c.now-began)
+			}
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package roles
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -13,6 +14,8 @@ const (
 	// Standing copies are planned to bring a node's data to plannedPercent of its memory, and are loaded up to
 	// standingPercent. Both are short of where it counts as crowded.
 	plannedPercent, standingPercent = 33, 37
+	// A voter feeds up to directServers of a share itself.
+	directServers = 6
 	// None is loaded on a machine that is over loadingBusy.
 	loadingBusy = 0.65
 	// A server is ready once it has readyPercent of its share's ranges, and stays so down to unreadyPercent.
@@ -27,6 +30,8 @@ type Place struct {
 	Self   topology.NodeID
 	Shares topology.Shares
 	Own    backend.Share
+	// Team is that of the Plan.
+	Team []topology.NodeID
 	// Live is that of the Cluster.
 	Live []topology.NodeID
 	// Distance says how badly a node is placed to feed another, from 0 to 2.
@@ -39,16 +44,39 @@ func (p *Place) Keeps(r *topology.Range) bool {
 	return at.Nth == p.Own.Nth || at.Next == p.Own.Nth
 }
 
-// Feeders names the same voter for all the ranges of a cell, and if it can one that is not slow, of the node's own zone.
-func (p *Place) Feeders(r *topology.Range) (best []topology.NodeID) {
+// Feeders makes a tree of the zone's servers of a share, since a frame for each would fill a voter's core. About the square root of
+// their number follow a voter, and each of the others one of those. All the ranges of a cell have the same tree, and other cells other roots.
+func (p *Place) Feeders(r *topology.Range) (feeders []topology.NodeID) {
+	count, seat := len(p.Team), slices.Index(p.Team, p.Self)
+	if count > directServers && seat >= 0 && len(r.Replicas) > 0 {
+		lowest := slices.MinFunc(r.Replicas, func(a, b topology.Replica) int { return cmp.Compare(a.Node, b.Node) }).Node
+		roots, first := int(math.Ceil(math.Sqrt(float64(count)))), int(lowest.Hash(treeOrder)%uint64(count))
+		place := (seat - first + count) % count
+		for i := 0; place >= roots && i < roots && len(feeders) < 2; i++ {
+			// Those that share a first go on to different ones.
+			root := p.Team[(first+(place+min(i, 1)*(1+(place/roots+i)%(roots-1)))%roots)%count]
+			if p.isLive(root) && p.Distance(p.Self, root) == 0 {
+				feeders = append(feeders, root)
+			}
+		}
+	}
+	if len(feeders) > 0 {
+		return feeders
+	}
+	// The voter is one that is not slow, and of the node's own zone, if there is such.
 	most := uint64(0)
 	for _, member := range r.Replicas {
 		score := member.Node.Hash(uint32(p.Self))>>2 | uint64(3-p.Distance(p.Self, member.Node))<<62
-		if _, live := slices.BinarySearch(p.Live, member.Node); live && member.Role.Votes() && score >= most {
-			best, most = []topology.NodeID{member.Node}, score
+		if p.isLive(member.Node) && member.Role.Votes() && score >= most {
+			feeders, most = []topology.NodeID{member.Node}, score
 		}
 	}
-	return best
+	return feeders
+}
+
+func (p *Place) isLive(id topology.NodeID) bool {
+	_, live := slices.BinarySearch(p.Live, id)
+	return live
 }
 
 // ListPause returns the time between two listings of so many ranges.

@@ -70,8 +70,9 @@ type Plan struct {
 	// Relays and SpareRelays are for clock.UseRelays, and Seat is the node's own as a relay.
 	Relays, SpareRelays []topology.NodeID
 	Seat                clock.Seat
-	// Own is the share that the node should keep copies of, if any.
-	Own backend.Share
+	// Own is the share that the node should keep copies of, if any, and Team has the zone's servers of that.
+	Own  backend.Share
+	Team []topology.NodeID
 	// Large says that the cluster has servers.
 	Large             bool
 	IsServer, IsRelay bool
@@ -120,7 +121,7 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 		if i := slices.Index(servers, p.Self); i >= 0 {
 			plan.IsServer, seat = true, i*len(v.own.Servers)+nth
 			if plan.Shares != nil && now >= p.restUntil {
-				plan.Own = backend.Share{Nth: nth, Of: len(v.own.Servers)}
+				plan.Own, plan.Team = backend.Share{Nth: nth, Of: len(v.own.Servers)}, servers
 			}
 		}
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // The orders that topology.NodeID.Hash gives for this package. Gossip's rings take the lowest.
-const rankOrder, zoneOrder = 100, 103
+const rankOrder, zoneOrder, treeOrder = 100, 103, 104
 
 // rank orders nodes by how fit they are to be servers. Each machine comes once before any comes
 // twice. Data fills the machines that joined first, so the later half come before those, the earliest last, and the

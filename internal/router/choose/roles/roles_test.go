@@ -452,3 +452,24 @@ func TestAMachineThatIsSlowerThanMostHasNoRole(t *testing.T) {
 		}
 	}
 }
+
+func TestNoVoterOrServerFeedsMoreThanAFewServers(t *testing.T) {
+	c := newCrowd(1000, 1).store(1_200_000)
+	team, known := c.deal().Teams[0].Servers[0], c.known()
+	r := &topology.Range{Replicas: []topology.Replica{{Node: 13, Role: topology.Voter}, {Node: 15, Role: topology.Voter}, {Node: 17, Role: topology.Voter}}}
+	for _, slow := range append([]topology.NodeID{0}, team...) {
+		feeder, fed := map[topology.NodeID]topology.NodeID{}, map[topology.NodeID]int{}
+		for _, id := range team {
+			place := Place{Self: id, Team: team, Live: known.Live, Distance: func(_, other topology.NodeID) int {
+				return map[topology.NodeID]int{15: 1, 17: 1, slow: 2}[other]
+			}}
+			feeder[id] = place.Feeders(r)[0]
+			fed[feeder[id]]++
+		}
+		for _, id := range team {
+			if by := feeder[id]; by == slow || by != 13 && feeder[by] != 13 || fed[by] > directServers {
+				t.Fatalf("with node %d slow, the feeders are %v", slow, feeder)
+			}
+		}
+	}
+}
