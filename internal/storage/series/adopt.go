@@ -22,6 +22,6 @@ func (w *Writer) Adopt(c *Column, adopted []Adopted, stamp, oldest topology.Stam
 		c.sealed[a.Slot], t.archived[a.Slot] = c.newest[a.Slot], c.newest[a.Slot]-1
 		w.marks.add(mark{stamp, a.Slot, a.First})
 	}
-	t.marks, t.oldest, t.trimmed = w.marks.finish(slices.Clip(t.marks)), never, t.trimmed+len(adopted)
+	t.marks, t.oldest, t.trimmed = w.marks.finish(t.marks), never, t.trimmed+len(adopted)
 	w.install(c, new(log), 1)
 }

@@ -2,7 +2,6 @@ package series
 
 import (
 	"cmp"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -330,8 +329,8 @@ func (w *Writer) fold(old *tile, tail *log, terms foldTerms) {
 // foldSlots is fold for readings whose marks have been added. Slot s has those from starts[s] up to ends[s], and further slots have none.
 func (w *Writer) foldSlots(old *tile, fresh *readings, starts, ends []int32, terms *foldTerms) {
 	b, keepsRecent := &w.next, terms.archive.KeepsRecent()
-	b.reset(old.leaving, w.marks.finish(slices.Clip(after(old.marks, terms.oldest))))
-	if b.leaving != nil && b.leaving.Load() {
+	b.reset(old.leaving, after(old.marks, terms.oldest))
+	if b.marks = w.marks.finish(b.marks); b.leaving != nil && b.leaving.Load() {
 		b.leaving = nil
 	}
 	written := b.leaving == nil

@@ -17,6 +17,9 @@ type marks struct {
 	encoded []byte
 }
 
+// isShort reports whether each tile has a copy of its own, which spares the collector an object.
+func (m marks) isShort() bool { return len(m.encoded) <= 256 }
+
 type mark struct {
 	stamp topology.Stamp
 	slot  Slot

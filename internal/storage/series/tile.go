@@ -91,7 +91,7 @@ type tileBuilder struct {
 func (b *tileBuilder) reset(leaving *atomic.Bool, stamps []marks) {
 	*b = tileBuilder{ended: b.ended[:0], tile: tile{
 		starts: append(b.starts[:0], 0), blocks: b.blocks[:0], payloads: payloads{own: b.payloads.own[:0]}, archived: b.archived[:0], rollups: b.rollups[:0],
-		oldest: math.MaxInt64, newest: never, leaving: leaving, marks: stamps,
+		oldest: math.MaxInt64, newest: never, leaving: leaving, marks: append(b.marks[:0], stamps...),
 	}}
 }
 
@@ -152,7 +152,13 @@ func (b *tileBuilder) copySlot(from *tile, slot Slot, blocks []block.Header) {
 // finish returns the tile, and an empty log of some form with room for at least so many entries. They lie in one object that has
 // no pointers, and the log also gets whatever the allocator adds to that.
 func (b *tileBuilder) finish(form logForm, entries int) (tile, log) {
-	body := newBody(wordsOf(b.blocks) + wordsOf(b.archived) + wordsOf(b.starts) + wordsOf(b.payloads.own) + logWords(form, entries))
+	words := wordsOf(b.blocks) + wordsOf(b.archived) + wordsOf(b.starts) + wordsOf(b.payloads.own) + logWords(form, entries)
+	for _, fold := range b.marks {
+		if fold.isShort() {
+			words += wordsOf(fold.encoded)
+		}
+	}
+	body := newBody(words)
 	t := b.tile
 	t.id = tileID(lastTileID.Add(1))
 	t.starts, t.archived, t.blocks = keep(&body, b.starts), keep(&body, b.archived), keep(&body, b.blocks)
@@ -161,11 +167,15 @@ func (b *tileBuilder) finish(form logForm, entries int) (tile, log) {
 		t.payloads.shared = append([]byte(nil), b.ended...)
 	}
 	t.shift = uint8(bits.Len64(uint64(min(stepReadings*max(b.sensors, 1)/b.rate, 1<<maxStepShift))|1) - 1)
-	if len(t.marks) > 0 {
-		t.lastMark = t.marks[len(t.marks)-1].newest
+	t.marks = append([]marks(nil), b.marks...)
+	for i, fold := range t.marks {
+		if t.lastMark = fold.newest; fold.isShort() {
+			t.marks[i].encoded = keep(&body, fold.encoded)
+		}
 	}
 	// A Writer outlives the columns that it has served.
-	b.marks, b.payloads.shared = nil, nil
+	clear(b.marks)
+	b.payloads.shared = nil
 	if entries == 0 {
 		body = nil
 	}
