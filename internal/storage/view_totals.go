@@ -53,6 +53,12 @@ func (l *wholeLine) Enlist(slot series.Slot, class uint8, window scan.Window) {
 	t.members = append(t.members, segment.Member{Device: at.line.Device(at.layout.NameOf(slot)), Window: window, Class: class})
 }
 
+// EnlistLast implements series.LineHistory.
+func (l *wholeLine) EnlistLast(value float64) {
+	last := &l.view.totals.members[len(l.view.totals.members)-1]
+	last.HasLast, last.Last = true, value
+}
+
 // ReadEnlisted implements series.LineHistory. It takes the list of segments after the columns, as every reader must.
 func (l *wholeLine) ReadEnlisted(window scan.Window, buckets scan.Buckets, need scan.Need, isHot bool, sink series.ClassSink) error {
 	v, t, q := l.view, &l.view.totals, summaryQuery(window, buckets, need)

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/block"
 	"shoal/internal/values/keys"
 )
 
@@ -12,8 +13,11 @@ import (
 type Member struct {
 	Device keys.Key
 	Window scan.Window
-	// Class, which is under 255, is only for Across.
+	// The rest is only for Across. Class is under 255.
 	Class uint8
+	// HasLast says that the window ends with a reading of the value Last, which the segments may lack.
+	HasLast bool
+	Last    float64
 }
 
 // Across reads one sensor name of many devices together, from the totals of their runs. Totals serve for the times at which all the
@@ -31,6 +35,7 @@ type Across struct {
 	rest              []Member
 	coder             chunkCoder
 	frames            []byte
+	last              [1]scan.Summary
 }
 
 // acrossRun is a run of a part.
@@ -87,6 +92,9 @@ func (a *Across) Read(files Files, sensor string, parts []Part, members []Member
 		a.listPart(&parts[i], loaded[i], members, q.Window)
 	}
 	for i := range members {
+		if err := a.settleLast(a.firsts[i], &members[i], &q, visit); err != nil {
+			return nil, err
+		}
 		a.narrow(a.firsts[i], members[i].Window)
 	}
 	for i := range a.runs {
@@ -97,7 +105,7 @@ func (a *Across) Read(files Files, sensor string, parts []Part, members []Member
 		}
 	}
 	for i, m := range members {
-		a.listRest(a.firsts[i], Member{m.Device, intersect(m.Window, q.Window), m.Class})
+		a.listRest(a.firsts[i], Member{Device: m.Device, Window: intersect(m.Window, q.Window), Class: m.Class})
 	}
 	if err := a.readPages(files, q.Only, visit); err != nil {
 		return nil, err
@@ -152,6 +160,24 @@ func (a *Across) addShare(member int, times scan.Window) {
 	a.shares[own].next, *link = *link, own
 }
 
+// settleLast visits a member's last reading, and takes it out of its window, unless a roster shows that a run has it.
+// Totals can stand for the end of a run only if all of it is wanted.
+func (a *Across) settleLast(first int32, m *Member, q *Query, visit func(uint8, []scan.Summary) error) error {
+	time := m.Window.To
+	if !m.HasLast || time < q.Window.From || time > q.Window.To {
+		return nil
+	}
+	for i := first; i != noShare; i = a.shares[i].next {
+		if s := &a.shares[i]; s.To == time && a.runs[s.run].roster != nil {
+			return nil
+		}
+	}
+	m.Window.To, m.HasLast, a.last = time-1, false, [1]scan.Summary{}
+	block.AddReadings(&a.last[0], []int64{time}, []float64{m.Last}, cellFields)
+	a.last[0].FirstTime, a.last[0].LastTime = time, time
+	return visit(m.Class, a.last[:])
+}
+
 // narrow takes from the usable times of a member's runs those at which it has readings that are not wanted, or that may be in another run too.
 func (a *Across) narrow(first int32, wanted scan.Window) {
 	for i := first; i != noShare; i = a.shares[i].next {
@@ -201,7 +227,7 @@ func (a *Across) listRest(first int32, m Member) {
 	open := noTimes
 	end := func() {
 		if w := intersect(open, m.Window); w.From <= w.To {
-			a.rest = append(a.rest, Member{m.Device, w, m.Class})
+			a.rest = append(a.rest, Member{Device: m.Device, Window: w, Class: m.Class})
 		}
 		open = noTimes
 	}

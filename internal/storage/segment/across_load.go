@@ -15,7 +15,7 @@ import (
 
 // This file loads what Across reads. A long window has many parts, each of which may be in a bucket, so it waits for them together.
 
-// sideBySide loads something of each of some segments. A few that lie on this machine take turns.
+// sideBySide loads something of each of some segments. A few that lie on this machine take turns, unless cores are spare.
 func (f Files) sideBySide(refs []Ref, load func(files Files, i int) error) error {
 	const fewLocal, mostLocal, mostInBucket = 16, 32, 128
 	var loading errgroup.Group
@@ -24,7 +24,7 @@ func (f Files) sideBySide(refs []Ref, load func(files Files, i int) error) error
 	switch {
 	case inBucket:
 		loading.SetLimit(mostInBucket)
-	case len(refs) <= fewLocal && !slices.ContainsFunc(refs, func(ref Ref) bool { return !f.holds(ref.ID) }):
+	case len(refs) <= fewLocal && (len(refs) <= 2 || f.Task.SpareCores() <= 0) && !slices.ContainsFunc(refs, func(ref Ref) bool { return !f.holds(ref.ID) }):
 		for i := range refs {
 			if err := load(f, i); err != nil {
 				return err

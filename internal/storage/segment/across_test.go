@@ -152,7 +152,7 @@ func TestTotalsAndCellsGiveWhatTheReadingsDo(t *testing.T) {
 			want, classes := newChart(got.Query), []int{1, 1, 3, 50}[random.IntN(4)]
 			var members []Member
 			for _, id := range ids {
-				m := Member{id.device, got.Window, uint8(random.IntN(classes))}
+				m := Member{Device: id.device, Window: got.Window, Class: uint8(random.IntN(classes))}
 				if roll := random.IntN(400); roll == 0 {
 					continue
 				} else if roll < 3 {
@@ -190,7 +190,7 @@ func TestAChartOfALineReadsLittleOfItsSegment(t *testing.T) {
 				value = randomValue(random, 0, value)
 				own.values[i] = value
 			}
-			members = append(members, Member{keys.Device("p", "l", fmt.Sprint(1000+device)), everyTime, 0})
+			members = append(members, Member{Device: keys.Device("p", "l", fmt.Sprint(1000+device)), Window: everyTime})
 			err = cmp.Or(err, w.Add("s", members[device].Device, own.times, own.values))
 		}
 		return err

@@ -69,7 +69,7 @@ func TestALongReadOfABucketWaitsForItOnlyAFewTimes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var members []Member
 		for i := range devices {
-			members = append(members, Member{keys.Device("p", "l", fmt.Sprintf("%02d", i)), everyTime, 0})
+			members = append(members, Member{Device: keys.Device("p", "l", fmt.Sprintf("%02d", i)), Window: everyTime})
 		}
 		c, began := newChart(Query{Window: everyTime, Summaries: true, Only: cellFields, Width: hour}), time.Now()
 		// It waits for the indexes, for rosters that may lie in two pieces, and for the totals.

@@ -69,6 +69,7 @@ type Sheets struct {
 	ends    readings
 	// foreseen has the last run of each segment for which the disk has been told of a sheet.
 	foreseen map[ID]*run
+	helpers  sheetHelpers
 }
 
 // sheetRun is a run of a part.
@@ -80,7 +81,10 @@ type sheetRun struct {
 }
 
 // Release lets go of what the last reads have loaded.
-func (s *Sheets) Release() { clear(s.foreseen) }
+func (s *Sheets) Release() {
+	s.helpers.stop()
+	clear(s.foreseen)
+}
 
 // Read sets out[i] to the summary of what it can of member i's window. The members must rise, and their windows start with the given one and end no later.
 // It returns what remains to be read of them, which comes after that and is valid until the next call, and whether it had to make a sheet.
@@ -176,7 +180,9 @@ func (s *Sheets) cut(files Files, sensor string, r *sheetRun, members []Member, 
 	key := cacheKey{r.part.ID, own.chunks.offset, sheetSize - int64(s.only), [4]int64{all.From, middle.From, middle.To, all.To}}
 	cut, err := cached(files, key, func() (*sheet, error) {
 		made = true
-		s.foresee(files, r, all, middle)
+		if next := s.foresee(files, r, all, middle); window.From > own.window.From || window.To < own.window.To {
+			s.helpers.start(files, sensor, *r.part, next, window, s.only)
+		}
 		return s.make(files, sensor, r, all, middle)
 	})
 	if err == nil {
@@ -244,7 +250,8 @@ func positionsOf(times []int64, w scan.Window) (first, end int) {
 }
 
 // foresee has the disk start on what a run's sheet needs, and on the same of the next runs if they will be read too.
-func (s *Sheets) foresee(files Files, r *sheetRun, all, middle scan.Window) {
+// It returns those next runs, unless it has done so before.
+func (s *Sheets) foresee(files Files, r *sheetRun, all, middle scan.Window) (ahead []run) {
 	const mostRuns = 16
 	runs := r.runs[:1]
 	if s.Onward {
@@ -271,8 +278,11 @@ func (s *Sheets) foresee(files Files, r *sheetRun, all, middle scan.Window) {
 		if s.foreseen == nil {
 			s.foreseen = map[ID]*run{}
 		}
-		s.foreseen[r.part.ID] = next
+		if s.foreseen[r.part.ID] = next; i > 0 && next.sensor == runs[0].sensor {
+			ahead = append(ahead, *next)
+		}
 	}
+	return ahead
 }
 
 // addRun adds a run's readings of each member, unless some are not wanted or may repeat another run's.

@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,7 +12,9 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
+	"shoal/internal/system/cpu"
 	"shoal/internal/tests/tier"
+	"shoal/internal/values/keys"
 )
 
 // sumUp returns each member's summary, and how many a Reader had to finish.
@@ -129,5 +133,73 @@ func TestWindowsThatSlideShareOneReadOfTheirEdge(t *testing.T) {
 	files.Cache.SetLimit(64 << 20)
 	if alone := readAll(1); alone == 0 || together > alone {
 		t.Errorf("one cold window took %d reads, and twenty at once %d", alone, together)
+	}
+}
+
+// steadyLine writes an hour of some devices, each of whose values are all its number.
+func steadyLine(t *testing.T, source *memory, devices int) (parts []Part, members []Member) {
+	info := source.write(t, func(w *Writer) (err error) {
+		for device := range devices {
+			own := steady(int(hour / 5e6))
+			for i := range own.values {
+				own.values[i] = float64(device)
+			}
+			members = append(members, Member{Device: keys.Device("p", "l", fmt.Sprint(1000+device)), Window: scan.Window{From: own.times[0], To: own.times[len(own.times)-1]}})
+			err = cmp.Or(err, w.Add("s", members[device].Device, own.times, own.values))
+		}
+		return err
+	})
+	return []Part{info.Part()}, members
+}
+
+func TestSpareCoresMakeTheSheetsOfALinesNextRuns(t *testing.T) {
+	const runDevices = scan.MaxBatchDevices
+	source, files := newFiles()
+	files.Cache.SetLimit(64 << 20)
+	parts, members := steadyLine(t, source, 6*runDevices)
+	files.Task = cpu.New(8, cpu.RealRuntime()).Start(t.Context(), "user")
+	defer files.Task.Pause()
+	window := scan.Window{From: members[0].Window.From + 11*minute + 1, To: members[0].Window.From + 14*minute}
+	for i := range members {
+		members[i].Window = window
+	}
+	sheets, sums := Sheets{Onward: true}, make([]scan.Summary, runDevices)
+	defer sheets.Release()
+	for first := 0; first < len(members); first += runDevices {
+		rest, made, err := sheets.Read(files, "s", parts, members[first:][:runDevices], window, scan.NeedSum, sums)
+		if check(t, err); made != (first == 0) || len(rest) > 0 {
+			t.Errorf("from device %d on, a sheet was made: %v, and %d devices are left", first, made, len(rest))
+		}
+		for i, sum := range sums {
+			if want := 3 * minute / 5e6; sum.Count != want || sum.Sum != float64(want)*float64(first+i) {
+				t.Fatalf("device %d has %+v", first+i, sum)
+			}
+		}
+		files.Task.Pause()
+		sheets.helpers.running.Wait()
+	}
+}
+
+func TestALastReadingThatMemoryHasTooCountsOnceAndCostsNoTotals(t *testing.T) {
+	source, files := newFiles()
+	parts, members := steadyLine(t, source, 2*scan.MaxBatchDevices)
+	var want scan.Summary
+	for i := range members {
+		m, count := &members[i], hour/5e6
+		// The segments lack every third.
+		if m.HasLast, m.Last = true, float64(i); i%3 == 0 {
+			m.Window.To, count = m.Window.To+second, count+1
+		}
+		want.Count, want.Sum = want.Count+count, want.Sum+float64(count)*float64(i)
+	}
+	var got scan.Summary
+	rest, err := new(Across).Read(files, "s", parts, members, Query{Window: everyTime, Summaries: true, Only: scan.NeedCount | scan.NeedSum}, func(_ uint8, cells []scan.Summary) error {
+		for _, cell := range cells {
+			got.Count, got.Sum = got.Count+cell.Count, got.Sum+cell.Sum
+		}
+		return nil
+	})
+	if check(t, err); got != want || len(rest) > 0 {
+		t.Errorf("got %+v with %d devices left, want %+v", got, len(rest), want)
 	}
 }

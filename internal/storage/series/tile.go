@@ -50,6 +50,12 @@ func (t *tile) blocksOf(slot Slot) []block.Header {
 	return t.blocks[t.starts[slot]:t.starts[slot+1]]
 }
 
+// startsAt reports whether a slot's first reading in the tile has some time.
+func (t *tile) startsAt(slot Slot, time int64) bool {
+	blocks := t.blocksOf(slot)
+	return len(blocks) > 0 && blocks[0].First == time
+}
+
 // staying returns a slot's blocks that have not gone to the archive.
 func (t *tile) staying(slot Slot) []block.Header {
 	blocks := t.blocksOf(slot)

@@ -25,6 +25,8 @@ type LineHistory interface {
 	HasTotals(window scan.Window, buckets scan.Buckets, need scan.Need) (bool, error)
 	// Enlist asks for the readings that a slot of the open column has in a window, which may be empty.
 	Enlist(slot Slot, class uint8, window scan.Window)
+	// EnlistLast says that the last of those windows ends with a reading of some value, which the segments may lack.
+	EnlistLast(value float64)
 	// ReadEnlisted visits those in no order, with summaries in place of some that lie in one bucket. The window covers theirs.
 	// isHot says that about the same will soon be read again.
 	ReadEnlisted(window scan.Window, buckets scan.Buckets, need scan.Need, isHot bool, sink ClassSink) error
@@ -123,8 +125,15 @@ func (r *Reader) addByTotals(f *frame, read *LineRead, classes *LineClasses) (do
 func (r *Reader) enlist(f *frame, history LineHistory, window scan.Window) error {
 	for _, m := range f.members {
 		older := r.visible(m.From, window)
-		older.To = min(older.To, r.inSegmentsThrough(m.From))
-		history.Enlist(m.From, m.To, older)
+		through := r.inSegmentsThrough(m.From)
+		if next := through + 1; next >= older.From && next <= min(older.To, r.sealed.of(m.From)) && r.tile.startsAt(m.From, next) {
+			older.To = next
+			history.Enlist(m.From, m.To, older)
+			history.EnlistLast(r.tile.block(&r.tile.blocksOf(m.From)[0]).Value(0))
+		} else {
+			older.To = min(older.To, through)
+			history.Enlist(m.From, m.To, older)
+		}
 		rest := scan.Window{From: max(window.From, older.To+1), To: window.To}
 		var err error
 		switch {

@@ -94,6 +94,14 @@ func (s *Scheduler) SpareCores() int {
 	return s.longCores - (len(s.running) - s.short) - s.waiting
 }
 
+// SpareCores is that of t's scheduler, or 0 if it has none.
+func (t *Task) SpareCores() int {
+	if t == nil || t.scheduler == nil {
+		return 0
+	}
+	return t.scheduler.SpareCores()
+}
+
 // Expect puts a paused task in the tier that it would reach with so much work. Only its own work makes it costliest.
 func (t *Task) Expect(work time.Duration) {
 	for t.expected = work; work >= tiers[t.tier].until && t.tier < costly; {
