@@ -165,6 +165,16 @@ func (t Tried) Remove(node topology.NodeID, spans ...keys.Span) {
 	}
 }
 
+// Any reports whether some node has been asked for key.
+func (t Tried) Any(key keys.Key) bool {
+	for i := range t {
+		if t[i].Keys.Contains(key) {
+			return true
+		}
+	}
+	return false
+}
+
 func (t Tried) has(node topology.NodeID, key keys.Key) bool {
 	tried := t.of(node)
 	return tried != nil && tried.Contains(key)

@@ -140,7 +140,7 @@ func (j *Write) ask(_ context.Context, unasked tiling.SpanSet, now time.Duration
 			j.runErrands()
 			// All that a lost leader held must reach the next together, or those that wait for the budget would be late.
 			heldAgain := j.Hold > 0 && !j.refusedBusy && !j.terms.Final && now < j.heldUntil+repeatedHold
-			if choice.Node == 0 || !heldAgain && !j.afford(span.Start, entry.Range, now) {
+			if choice.Node == 0 || !heldAgain && (j.waitsItsTurn(span.Start, entry.Range, now) || !j.afford(span.Start, entry.Range, now)) {
 				j.stuck(within.Span, now)
 				span.Start = within.Span.End
 				continue
@@ -153,6 +153,21 @@ func (j *Write) ask(_ context.Context, unasked tiling.SpanSet, now time.Duration
 		j.excuseHold(now)
 	}
 	return nil
+}
+
+// waitsItsTurn reports whether a large write is not to begin a round at a range that turns such writes away.
+// It then takes the refusal that another has met as its own.
+func (j *Write) waitsItsTurn(key keys.Key, described *topology.Range, now time.Duration) bool {
+	if !j.Large || j.request.Tried.Any(key) {
+		return false
+	}
+	admitted, reason := j.view.AdmitLarge(described, now)
+	if !admitted {
+		j.reason, j.answeredAt = cmp.Or(reason, j.reason), now
+		j.chooser.Watch(j.at(now), key, j.deadline.HeldUp())
+		j.runErrands()
+	}
+	return !admitted
 }
 
 // watchSlow gathers the evidence that ends a large write's wait for a leader.
@@ -233,6 +248,9 @@ func (j *Write) answer(answered *call, body []byte) error {
 		j.Doubtful, j.timedOut = true, answered.heard
 	case reply.Outcome == protocol.WriteRefused:
 		j.reason = cmp.Or(j.noteRefusal(answered.node, span.Start, reply.Reason, reply.Absence), j.reason)
+		if answered.large && turnsAway(&reply) {
+			j.view.NoteRebuff(answered.described, reply.Reason, answered.heard)
+		}
 		if reply.Reason == nil {
 			break
 		}
@@ -278,6 +296,14 @@ func (j *Write) answer(answered *call, body []byte) error {
 		j.request.Tried.Remove(answered.node, span)
 	}
 	return nil
+}
+
+// turnsAway reports whether a refusal would meet any command for the range, at any of its members.
+func turnsAway(reply *protocol.WriteReply) bool {
+	if reply.Reason != nil {
+		return reply.Reason.Code == sqlstate.Overloaded || reply.Reason.Code == sqlstate.Unavailable
+	}
+	return reply.Absence != protocol.NoReplica && !slices.ContainsFunc(reply.Hints, func(h protocol.Hint) bool { return h.Leader != 0 })
 }
 
 // reachesPast reports whether hints show that span was cut by a split. Its leader
