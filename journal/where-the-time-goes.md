@@ -8,6 +8,7 @@ The main job is `veltra` with `--pool --faults` and a sudden jump every 15 s, wi
 1. Do the recorder and the scripts work from end to end? 30 one-core machines can tell.
 2. On the most one-core machines that can be had, where does the time go, calm and through each fault? Do servers beat hubs there? Cold links, thousands of members and hundreds of servers exist only at that size.
 3. What do statements wait for at five times the load, on 36 four-core machines?
+4. Do the fixes end the collapse, and does the first load finish? One share's voters and servers have the same work on 129 machines at a fifth of the fleet.
 
 ## How it was measured
 
@@ -72,7 +73,7 @@ In seconds. Only hubs lived to see the faults.
 | Tables, and the preload | A generator has sent its part | 38; then 22, 24, 24. Servers: 41; then 45, 48, 48 | | The data starts on three machines. Over 330 had no role |
 | A jump | The p99 is under 100 again | 2 to 3 | 446 to 782 | 9 to 19 machines with the hot share were full |
 | A machine's loss | A range has three voters | 25.9; 26.2; 26.3 | 190 | `--dead-after` is 20 of it |
-| A zone's loss | The same | 28; 33; 40 | 245 at the cut, 1,004 at a jump, and 823 in repair | Three or four full voters could not close stamps. Posts that had gone to the lost zone took up to 22 s |
+| A zone's loss | The same | 28; 33; 40 | 245 at the cut, 1,004 at a jump, and 823 in repair | Three or four full voters could not close stamps. Posts took up to 22 s, by a fault of the generator |
 | Its return | A machine answers a query | 0.9; 1.3; 2.1 | 2,048, and slow for 10 s | Nine voters and then 27 hubs were full. Moves went on for over 28 s |
 | A power cut of all | A machine acknowledges a post, from its restart | 7; 10.5; 18 | | Not traced. The audit found all 209 million readings |
 
@@ -83,7 +84,43 @@ The servers then read the voters, and copied from them again, which kept them fu
 
 The meta range's voters had 3,700 connections each, and also held a cell of 30 ranges. That cell had no majority for minutes, and the balancer split its ranges further.
 
-The generator made it worse. A pool pinged a node anew every 50 ms for each query that hung: 27,700 pings a second, each a read of the clock. It now does so once.
+### Two faults of the generator
+
+A pool pinged a node anew every 50 ms for each query that hung: 27,700 pings a second, each a read of the clock. It now does so once.
+
+Only the first of several clients kept avoiding a silent node. The others went back to the lost zone every 2 s, so one post in a hundred timed out five times in a row. All earlier figures of a zone's loss with `--pool` on several clients have this fault.
+I first looked for a range without a majority. The store's own trace had no such posts, and only the first client's seconds were quick.
+
+### The first load
+
+A write sent its whole command to every member of a range in each round. With no leader, posts of 20,000 readings kept the voters too busy to elect one.
+
+| Option | Verdict |
+| --- | --- |
+| Price a repeat by its bytes, or pause by the bytes sent | Reasoned. The clients' own repeats of 1,024 stuck posts are 66 MB a second, which already fills a voter |
+| Ask who leads before sending | Reasoned. It needs a new message, and does nothing for a leader that has no room |
+| **A node's large writes take turns at such a range** | In the simulation, 56 writes sent their commands 48 times, where they sent them 649 times. A quick election costs them at most half its length again |
+
+## Five times the load on 36 four-core machines
+
+`a1c04a01` ran 100,000 queries and 2.5 million readings a second for 60 s, with a jump every 20 s, nine generators and no faults.
+
+| Client | Stolen, % | p50 | p99: a typical second; the worst 10 s; the worst second | Failed | Write p99 | Cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--pool` | 13, 36, 57 | 26 | 114; 143; 264 | 0 | 253 | 42 |
+| Drawn nodes | 15, 34, 58 | 39 | Failures in nearly every second | 232,672 | 309 | 42 |
+
+| With `--pool` | In all | Socket and queue | Clock | Network | Closing | Commit | Execution |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Typical query | 13.4, and about 12 outside the node | 1.4 | **11.2** | 0.5 | 0 | | 0.2 |
+| Slowest 1% | 136 | **65** | 55 | 12 | 3 | | 1.7 |
+| Typical post | 75 | 0 | **44** | | | 30 | 0.4 |
+| Slowest 1% | 282 | 1 | 131 | | | **147** | 2.6 |
+
+A machine computed for 22% of its time, sent for 23%, waited 2% for its disk, lost 19% to its host, and was idle for 33%. The generators were as busy.
+
+**The tail is the hosts'.** A machine that lost 1% had a p99 of 49, and those that lost half had 214 and 228. With drawn nodes, such a machine answered 2,250 of its 2,780 queries a second, and the rest timed out in the generator's queue.
+So the queues that were seen before are those of machines with no time left, and not a misjudgement of the node's. A node sent 1,600 router messages a second, which is what local copies of the hot line need.
 
 ## Every run
 
@@ -95,3 +132,4 @@ The generator made it worse. A pool pinged a node anew every 50 ms for each quer
 | 492 | The same cluster | The preload, of 1,024 posts at once, stood still for 80 s and was ended. Three voters without a leader got 46,000 TCP segments a second |
 | 492 | `e40e609f` | The table's. It loaded with 48 posts at once. The generator gave up at second 128, so there was no audit |
 | 492 | `e70df940` | The table's, loaded in the same way |
+| 36 × 4 cores | `a1c04a01` | The two above. Both audits were clean |
