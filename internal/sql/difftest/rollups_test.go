@@ -83,6 +83,24 @@ func createRollups(t *testing.T, url, format string) {
 	}
 }
 
+// reviseRolled deletes some readings, brings others late, and corrects some.
+func reviseRolled(t *testing.T, url string, isShoal bool) {
+	conn, statements := connect(t, url), []string{
+		"DELETE FROM rolled WHERE value IN (1, 4) AND device = 'd02'",
+		"INSERT INTO rolled SELECT plant, line, device, sensor, ts + interval '1 microsecond', 1 FROM readings WHERE value = 3 ON CONFLICT DO NOTHING",
+		"INSERT INTO rolled SELECT plant, line, device, sensor, ts, 0 FROM readings WHERE value = 5 AND line = 'l1' ON CONFLICT (plant, line, device, sensor, ts) DO UPDATE SET value = excluded.value",
+	}
+	if isShoal {
+		statements = slices.Insert(statements, 0, "ALTER TABLE rolled SET (late_readings = 'store')")
+	}
+	for _, statement := range statements {
+		result, err := conn.Exec(t.Context(), statement).ReadAll()
+		if must(t, err); !strings.HasPrefix(statement, "ALTER") && result[0].CommandTag.RowsAffected() == 0 {
+			t.Fatalf("%s changed nothing", statement)
+		}
+	}
+}
+
 // The plain views are PostgreSQL's with -postgres, and otherwise those of another cluster.
 func TestRollupsMatchViewsOfReadingsThatNeverExpire(t *testing.T) {
 	tier.Long(t)
@@ -95,6 +113,7 @@ func TestRollupsMatchViewsOfReadingsThatNeverExpire(t *testing.T) {
 		data.load(t, reference)
 	}
 	createRollups(t, reference, "CREATE VIEW %s")
+	reviseRolled(t, reference, !*live)
 	right := oracle{answers: askAll(t, reference, queries)}
 	var all []int
 	for i, a := range right.answers {
@@ -105,6 +124,7 @@ func TestRollupsMatchViewsOfReadingsThatNeverExpire(t *testing.T) {
 	url, conn := cluster.SQLURL(0), cluster.Connect(0)
 	data.load(t, url)
 	createRollups(t, url, "CREATE MATERIALIZED VIEW %s WITH (timescaledb.continuous)")
+	reviseRolled(t, url, true)
 	run := func(sql string) { must(t, conn.PgConn().Exec(t.Context(), sql).Close()) }
 	run("SELECT shoal.split('p01', 'l1', 'd02'), shoal.split('p02')")
 	for _, hours := range []time.Duration{11, 26, 51, 80} {

@@ -337,7 +337,7 @@ func TestExplainAnalyzeCountsRowsAndRounds(t *testing.T) {
 	c.Cut(keys.Prefix("p01", "l1").Start)
 	got := c.Session(t).Must(`EXPLAIN ANALYZE SELECT line, count(*) FROM readings WHERE plant = ANY ('{p01}') GROUP BY 1
 		UNION ALL SELECT 'none', 0`).String()
-	for _, want := range []string{"Append  (rows=4 loops=1)", "of plant = ANY ($1)  (rows=3 loops=1)", "Asked: 2 ranges on 1 node in 1 round"} {
+	for _, want := range []string{"Append  (rows=4 loops=1 time=", "of plant = ANY ($1)  (rows=3 loops=1 time=", "Asked: 2 ranges on 1 node in 1 round"} {
 		if !strings.Contains(got, want) {
 			t.Errorf("no %q in:\n%s", want, got)
 		}

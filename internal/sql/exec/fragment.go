@@ -63,6 +63,8 @@ type fragmentTree struct {
 	// visitSingle runs a Single fragment on its device's batch, and sets visited.
 	visitSingle func(scan.Batch) error
 	visited     bool
+	// profile is nil unless the fragment Measures.
+	profile *fragmentProfile
 }
 
 // NewExecutor returns an Executor.
@@ -116,6 +118,9 @@ func (e *Executor) fillPage(ctx context.Context, f *fragment, args []byte, views
 		}
 	} else {
 		tree.release()
+	}
+	if tree.profile != nil {
+		state.out = tree.profile.putBefore(state.out, state.start)
 	}
 	result, resume, devices = state.out, state.resume, state.covered
 	if len(views) > 0 && resume >= views[len(views)-1].Span().End {
@@ -218,7 +223,10 @@ func newFragmentTree(ctx context.Context, held memory.Reservation, f plan.Fragme
 		return err
 	}
 	return t, t.build(ctx, held, func(b builder) {
-		b.stops, b.plain = f.Stops, plain
+		if b.stops, b.plain = f.Stops, plain; f.Measures {
+			b.profile = profile{}
+			t.profile = newFragmentProfile(f, b.profile)
+		}
 		t.root = b.operator(f.Root)
 		t.columns = columnsOf(t.root, f.Root.Output())
 		t.state.encoder = b.encoder(f.Root, t.root, &t.state.out)

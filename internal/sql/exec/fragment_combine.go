@@ -37,7 +37,7 @@ func (noSink) push(rows) error { return nil }
 // isWhole reports whether a result holds only rows, and leaves no device's rows to be fetched.
 func isWhole(ctx context.Context, result []byte, columns []plan.Column) bool {
 	r := wire.NewReader(result)
-	interrupted, err := (&decoder{&execution{ctx: ctx}, newOutputs(columns)}).decode(&r, noSink{})
+	interrupted, err := (&decoder{x: &execution{ctx: ctx}, outputs: newOutputs(columns)}).decode(&r, noSink{})
 	return !interrupted && err == nil
 }
 
@@ -45,7 +45,7 @@ func isWhole(ctx context.Context, result []byte, columns []plan.Column) bool {
 // a result of the same form with a row for each group. It is nil unless f ends in partial aggregates.
 func newMerger(f plan.Fragment) *fragment {
 	project, isProject := f.Root.(*plan.Project)
-	if !isProject || f.Single {
+	if !isProject || f.Single || f.Measures {
 		return nil
 	}
 	partial, isAggregate := project.Input.(*plan.Aggregate)

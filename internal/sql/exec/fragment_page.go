@@ -198,13 +198,13 @@ func (p *page) push(r rows) error {
 
 // endWithin ends the page within the device that overfilled it.
 func (p *page) endWithin(device keys.Key) {
-	p.out = p.next.append(wire.AppendBytes(wire.AppendBool(wire.AppendUint(p.out, 0), false), device))
+	p.out = p.next.append(wire.AppendBytes(append(wire.AppendUint(p.out, 0), remainderFollows), device))
 	p.resume = device.Next()
 }
 
 // endWithError ends the page with the error of its next row. It stands for all the rest, as no reader gets past it.
 func (p *page) endWithError(err error) {
-	p.out = sqlstate.From(err).Append(wire.AppendBool(wire.AppendUint(p.out, 0), true))
+	p.out = sqlstate.From(err).Append(append(wire.AppendUint(p.out, 0), errorFollows))
 	p.resume = keys.Max
 }
 

@@ -160,7 +160,9 @@ type builder struct {
 	// plain is the Executor's Plain.
 	plain bool
 	// profile is set for EXPLAIN ANALYZE.
-	profile map[plan.Node]*measured
+	profile profile
+	// measuresReplicas says that they all can report their work.
+	measuresReplicas bool
 }
 
 func (b builder) operator(n plan.Node) operator {
@@ -175,8 +177,7 @@ func (b builder) operator(n plan.Node) operator {
 	if b.profile == nil {
 		return op
 	}
-	b.profile[n] = &measured{operator: op}
-	return b.profile[n]
+	return &measured{operator: op, work: b.profile.of(n)}
 }
 
 func (b builder) bareOperator(n plan.Node) operator {

@@ -226,11 +226,12 @@ type queryTree struct {
 	emitted account
 }
 
-func newQueryTree(ctx context.Context, env *Env, root plan.Node, profile map[plan.Node]*measured) (*queryTree, error) {
+func newQueryTree(ctx context.Context, env *Env, root plan.Node, profile profile) (*queryTree, error) {
 	t := &queryTree{}
 	t.operators = env.Memory.Reserve(memory.Queries)
 	return t, t.build(ctx, env.Memory.Reserve(memory.Queries), func(b builder) {
 		calls := sessionCalls(root)
+		b.measuresReplicas = profile != nil && env.Snapshot.Catalog != nil && env.Snapshot.Catalog.ClusterVersion >= version.V7
 		b.profile, b.singly, b.changesSession = profile, callsInterfere(calls), slices.ContainsFunc(calls, changesSession)
 		if env.InParts {
 			b = b.stopping()

@@ -11,7 +11,7 @@ import (
 )
 
 // Explain describes how the query runs, a line at a time. With analyze it also runs it,
-// and reports what each step at the receiving node did.
+// and reports what each step did.
 func (q *Query) Explain(ctx context.Context, env *Env, analyze bool) (_ []string, err error) {
 	defer recoverBug(&err)
 	p, err := q.program(ctx, env)
@@ -25,8 +25,8 @@ func (q *Query) Explain(ctx context.Context, env *Env, analyze bool) (_ []string
 	if !analyze {
 		return plan.Describe(effort, root, func(plan.Node) string { return "" })
 	}
-	profile := map[plan.Node]*measured{}
-	tree, err := newQueryTree(ctx, env, root, profile)
+	done := profile{}
+	tree, err := newQueryTree(ctx, env, root, done)
 	if err != nil {
 		return nil, err
 	}
@@ -35,12 +35,7 @@ func (q *Query) Explain(ctx context.Context, env *Env, analyze bool) (_ []string
 		return nil, err
 	}
 	elapsed := time.Since(start)
-	lines, err := plan.Describe(effort, root, func(n plan.Node) string {
-		if m := profile[n]; m != nil {
-			return fmt.Sprintf("  (rows=%d loops=%d)", m.rows, m.loops)
-		}
-		return ""
-	})
+	lines, err := plan.Describe(effort, root, done.note)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +45,7 @@ func (q *Query) Explain(ctx context.Context, env *Env, analyze bool) (_ []string
 	}
 	return append(lines,
 		fmt.Sprintf("Asked: %s on %s in %s", counted(ranges, "range"), counted(nodes, "node"), counted(rounds, "round")),
-		fmt.Sprintf("Execution Time: %.3f ms", elapsed.Seconds()*1000),
+		"Execution Time: "+milliseconds(elapsed),
 	), nil
 }
 
@@ -59,29 +54,4 @@ func counted(n int, noun string) string {
 		noun += "s"
 	}
 	return fmt.Sprint(n, " ", noun)
-}
-
-// measured counts an operator's runs and rows.
-type measured struct {
-	operator
-	rows, loops int
-	next        sink
-}
-
-func unmeasured(op operator) operator {
-	if m, ok := op.(*measured); ok {
-		return m.operator
-	}
-	return op
-}
-
-func (m *measured) run(next sink) error {
-	m.next = next
-	m.loops++
-	return m.operator.run(m)
-}
-
-func (m *measured) push(r rows) error {
-	m.rows += r.n
-	return m.next.push(r)
 }

@@ -78,18 +78,33 @@ func (e *encoder) push(r rows) error {
 type decoder struct {
 	x *execution
 	outputs
+	// profile is set if the rows are those of a fragment that Measures.
+	profile *fragmentProfile
 }
+
+// A count of no rows is followed by one of these.
+const (
+	remainderFollows byte = iota
+	errorFollows
+	workFollows
+)
 
 // decode stops at the end of the input, at a row's error, which it returns, or before a remainder, which it reports.
 func (d *decoder) decode(r *wire.Reader, next sink) (interrupted bool, err error) {
 	for r.Len() > 0 {
 		n := int(uint32(r.Uint()))
-		if n == 0 && r.Bool() {
-			failure := sqlstate.Read(r)
-			return false, cmp.Or[error](r.Err(), failure)
-		}
 		if n == 0 {
-			return true, r.Err()
+			switch follows := r.Byte(); {
+			case follows == errorFollows:
+				failure := sqlstate.Read(r)
+				return false, cmp.Or[error](r.Err(), failure)
+			case follows != workFollows || d.profile == nil:
+				return true, r.Err()
+			}
+			if err := d.profile.add(r.Bytes()); err != nil {
+				return false, err
+			}
+			continue
 		}
 		for _, v := range d.vectors {
 			column.Decode(r, v, n)
@@ -114,7 +129,7 @@ type shipped struct {
 }
 
 func (b builder) shipped(n *plan.Shipped) operator {
-	return &shipped{decoder{b.x, newOutputs(n.Columns)}, b.x.replica, n.Index}
+	return &shipped{decoder{x: b.x, outputs: newOutputs(n.Columns)}, b.x.replica, n.Index}
 }
 
 func (s *shipped) run(next sink) error {
@@ -158,11 +173,15 @@ type gather struct {
 
 func (b builder) gather(n *plan.Gather) operator {
 	fragment := n.Fragment
-	fragment.Stops = b.stops
+	fragment.Stops, fragment.Measures = b.stops, b.measuresReplicas
 	g := &gather{
-		decoder: decoder{b.x, newOutputs(n.Output())}, node: n, fragment: fragment.Encode(), rollups: rollupsOf(n.Fragment),
+		decoder: decoder{x: b.x, outputs: newOutputs(n.Output())}, node: n, fragment: fragment.Encode(), rollups: rollupsOf(n.Fragment),
 		args: b.operands(n.Args, sources{}), tables: plan.Map(n.Tables, b.operator),
 		boxes: b.boxFinder(n.Spans, deviceKeys), union: b.unionReads, shipped: make([][]byte, len(n.Tables)),
+	}
+	if fragment.Measures {
+		g.profile = newFragmentProfile(fragment, b.profile)
+		g.profile.gather = b.profile.of(n)
 	}
 	g.hash, g.own.gather = crc32.ChecksumIEEE(g.fragment), g
 	g.own.volatile = plan.NodeTraits(n.Fragment.Root).Volatile

@@ -85,7 +85,7 @@ func (o *ownRead) suits() bool {
 	for _, table := range g.shipped {
 		bytes += len(table)
 	}
-	return g.x.env.Executor != nil && len(g.failures) == 0 && bytes <= mostOwnBytes && len(g.rollups) == 0
+	return g.x.env.Executor != nil && len(g.failures) == 0 && bytes <= mostOwnBytes && len(g.rollups) == 0 && g.profile == nil
 }
 
 // Args implements backend.OwnRead.

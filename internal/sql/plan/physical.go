@@ -40,6 +40,8 @@ type Fragment struct {
 	Single bool
 	// Stops says that its reader may not want all the rows. A row's error then ends a page, after the rows before it.
 	Stops bool
+	// Measures is for EXPLAIN ANALYZE. Each page then starts with what its nodes have done.
+	Measures bool `since:"7"`
 }
 
 // Shipped is, in a fragment, the rows of its Gather's Tables[Index].
