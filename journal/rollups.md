@@ -90,4 +90,4 @@ I got two things wrong. Parts were at first kept for each step of devices, but s
 - Between the hidden cutoff and the frozen time, readings can be deleted neither from the table nor from the frozen parts.
 - A write that was overtaken, and answered with `40003`, can show in the roll-up until that step ends.
 - One node freezes all, about 1.3 million states a second. Veltra's roll-up by minutes would need 160,000.
-- Roll-ups of roll-ups, `time_weight`, `counter_agg` and percentiles are refused.
+- Roll-ups of roll-ups and percentiles are refused. Summaries [came later](oee-that-lasts.md).

@@ -19,7 +19,8 @@ func TestARollupThatHasBeenReadFollowsEveryChangeOfSealedReadings(t *testing.T) 
 	})
 	const (
 		parts = `SELECT device, sensor, time_bucket('1 day', ts, 'Asia/Kathmandu') AS day, count(*) AS n, sum(value * value) AS squares, last(value, ts) AS last,
-			max(ts) FILTER (WHERE value > 90) AS hot FROM readings GROUP BY 1, 2, 3`
+			max(ts) FILTER (WHERE value > 90) AS hot, time_weight('locf', ts, value) AS held, counter_agg(ts, value) FILTER (WHERE value > 90) AS counted,
+			state_agg(ts, (value > 40)::int::text) AS states FROM readings GROUP BY 1, 2, 3, plant, line`
 		insert = "INSERT INTO readings SELECT 'p', 'l', '%s', s, timestamptz '%s' + n * interval '20 min', n * 7 %% 93 FROM generate_series(1, %d) n, unnest('{a,b}'::text[]) s"
 		digest = "(SELECT md5(string_agg(concat(device, sensor, day, %s), ' ' ORDER BY device, sensor, day)) FROM %s WHERE %s)"
 	)
@@ -35,7 +36,7 @@ func TestARollupThatHasBeenReadFollowsEveryChangeOfSealedReadings(t *testing.T) 
 		c.Await(0, "", change)
 		// These meet the change before and after it is sealed.
 		for range 5 {
-			for columns, where := range map[string]string{"n, squares, last, hot": "true", "squares": "sensor = 'a' AND day > '2024-01-03'", "n, squares": "device = 'd2' AND sensor = 'b'"} {
+			for columns, where := range map[string]string{"n, squares, last, hot, held, counted, states": "true", "squares": "sensor = 'a' AND day > '2024-01-03'", "n, squares": "device = 'd2' AND sensor = 'b'"} {
 				same, query := false, "SELECT "+fmt.Sprintf(digest, columns, "daily", where)+" = "+fmt.Sprintf(digest, columns, "("+parts+") p", where)
 				c.Eventually(func(ctx context.Context) error { return connection.QueryRow(ctx, query).Scan(&same) })
 				if !same {

@@ -87,7 +87,7 @@ func createRollups(t *testing.T, url, format string) {
 func reviseRolled(t *testing.T, url string, isShoal bool) {
 	conn, statements := connect(t, url), []string{
 		"DELETE FROM rolled WHERE value IN (1, 4) AND device = 'd02'",
-		"INSERT INTO rolled SELECT plant, line, device, sensor, ts + interval '1 microsecond', 1 FROM readings WHERE value = 3 ON CONFLICT DO NOTHING",
+		"INSERT INTO rolled SELECT plant, line, device, sensor, ts + interval '1 second', 1 FROM readings WHERE value = 3 ON CONFLICT DO NOTHING",
 		"INSERT INTO rolled SELECT plant, line, device, sensor, ts, 0 FROM readings WHERE value = 5 AND line = 'l1' ON CONFLICT (plant, line, device, sensor, ts) DO UPDATE SET value = excluded.value",
 	}
 	if isShoal {

@@ -1,0 +1,46 @@
+# A consumer that commits after the save
+
+## The problem
+
+Plants that publish to Kafka needed a bridge, with the same faults of order and loss as those for MQTT.
+
+## The design
+
+The package `bridge` has what `shoal mqtt` knew of payloads and of posting. `shoal kafka` adds only a group, offsets and names.
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| A reading with no time | The time of arrival, as in MQTT | The record's timestamp. Reading it again then changes nothing, so none of MQTT's accounting of repeats is needed |
+| Records of one millisecond | Add the offset modulo 1,000, in µs | That swaps two records at each thousandth offset, so OFF could come before ON. Equal timestamps in a row are counted instead, and the count is in the commit's metadata |
+| A rebalance | Block it until all is saved | An outage of the cluster would then expel the member. Old and new owner save the same readings in the same order, so the old one just stops committing |
+| The default group | `shoal` | Two clusters would each get half of the partitions, and nothing would say so. It has the cluster's id and the table |
+| Labels that tell devices apart | Trust the member's own first claim | Two members could give one sensor to two devices. A batch is decoded again if the cluster had an earlier claim |
+| Deferred lines | An offset for each message | Nothing is committed while any wait. It costs only repeats |
+| Sparkplug | Decode it | It needs a host that asks for births, which Kafka cannot carry |
+
+## Figures
+
+One goroutine decoded a JSON record with one reading in 3.5 µs on busy cores, which allows 290,000 a second. So up to four lanes decode, by key, and their lines make one post.
+Spelling each line's key once, with a plain loop in place of `strings.IndexAny`, went after a quarter of that time in the profile.
+Both together, in `go test ./internal/tools/kafka -run xxx -bench Consumer -benchtime 2000000x`, with brokers, three nodes and the consumer in one process on 2 cores, in thousands of readings a second:
+
+| Readings in a record | JSON before | JSON after | Lines after |
+| --- | --- | --- | --- |
+| 1 | 181, 244 | 276 | 327 |
+| 10 | 337 | 404 | 657 |
+| 100 | 341 | 460 | 527 |
+
+As separate processes on the same 2 cores, with a backlog that kcat wrote with lz4, from 10,000 devices of which a few are far busier, in three runs:
+
+| JSON readings in a record | Thousands a second | The consumer's CPU for a reading |
+| --- | --- | --- |
+| 1 | 410, 474, 473 | 2.1 to 2.3 µs |
+| 10 | 807, 796, 700 | 0.5 µs |
+
+The consumer held under 230 MB. More cores were not tried.
+
+## Brokers
+
+Neither Debian nor conda-forge has a Kafka broker, so none was run. The tests use franz-go's `kfake`, and kcat produced to it with each compression.
+franz-go cannot read the reply of librdkafka 2.0.2's mock broker to its first request. `kfake` hangs up at a wrong password, so that test supplies Kafka's own reply.
+When `kfake` moved a leader, the client went back to offset 0, which showed that the count of equal timestamps must start again then.
