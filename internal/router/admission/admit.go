@@ -82,6 +82,7 @@ type Controller struct {
 	// Cheap scans pass moderate ones, so each tier has its own backlog.
 	cheap, moderate                        readQueue
 	liveQueue, backlogQueue, backfillQueue writeQueue
+	rowQueue                               writeQueue
 	livePace                               pace
 	line                                   lineGate
 	arrears                                arrears
@@ -103,7 +104,7 @@ func New(node topology.NodeID, cores int, scheduler sched.Scheduler, tasks *cpu.
 		tasks = cpu.New(cores, scheduler)
 	}
 	c := &Controller{node: node, cores: cores, scheduler: scheduler, cpu: tasks, allowance: tasks.Allowance(), cheap: newReadQueue(cores), moderate: newReadQueue(cores)}
-	c.liveQueue.kind, c.backlogQueue.kind, c.backfillQueue.kind = liveReadings, backlogReadings, backfillReadings
+	c.liveQueue.kind, c.rowQueue.kind, c.backlogQueue.kind, c.backfillQueue.kind = liveReadings, liveReadings, backlogReadings, backfillReadings
 	return c
 }
 

@@ -24,6 +24,8 @@ const (
 	wideReadings, narrowReadings = 32_000, 3_000
 	// The live one then lets in liveRate readings a second for each core of the allowance, which is never under 100,000 for each of the node's.
 	liveRate = 1_600_000
+	// Commits of over fewRows have such a queue of their own, in which a row counts for rowReadings. No request delays the next for over longestGap.
+	fewRows, rowReadings, longestGap = 128, 32, 3 * time.Second
 	// After a lull, it starts with the room of one core, and gains another's every openInterval. Otherwise all the gateways
 	// of a plant would enter at once, before the node has woken threads for them, and their ranges know what they cost.
 	lull, openInterval = 5 * time.Second, 50 * time.Millisecond
@@ -119,6 +121,17 @@ func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Durat
 // however long it lasts, and it keeps no backlog waiting.
 func (c *Controller) AwaitBackfillPass(ctx context.Context, readings int, watch Watch) (*Pass, error) {
 	return c.awaitQueue(ctx, &c.backfillQueue, readings, 0, watch)
+}
+
+// AwaitRows returns once the node has room for a commit of so many rows, and fails as AwaitPass does. watch is called only if it may have to wait.
+func (c *Controller) AwaitRows(ctx context.Context, rows int, watch func() Watch) error {
+	if rows <= fewRows || c.allowance.LiveShare() == 1 {
+		return nil
+	}
+	pass, err := c.awaitQueue(ctx, &c.rowQueue, rows*rowReadings, 0, watch())
+	// Only their rate is bounded, since a commit may wait for another.
+	pass.Leave()
+	return err
 }
 
 func (c *Controller) awaitQueue(ctx context.Context, d *writeQueue, readings int, age time.Duration, watch Watch) (*Pass, error) {
@@ -303,7 +316,7 @@ func (c *Controller) admitLocked(d *writeQueue) {
 			break
 		}
 		if share < 1 && d.kind == liveReadings {
-			d.nextAt = max(d.nextAt, now-burstCredit) + c.liveTime(p.readings, share)
+			d.nextAt = max(d.nextAt, now-burstCredit) + min(c.liveTime(p.readings, share), longestGap)
 		}
 		p.admitted, p.position, p.entered = true, len(d.inside), now
 		p.ends = now + leaseTime + time.Duration(p.readings)*leasePerReading

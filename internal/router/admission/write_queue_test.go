@@ -228,3 +228,37 @@ func TestAFloodOfSmallPostsKeepsToTheAllowanceAndLetsSmallerOnesPass(t *testing.
 		}
 	})
 }
+
+func TestAFloodOfRowsIsPacedOnlyBesideQueriesAndDelaysNoReadings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(1, 1, sched.New(), nil)
+		commit := func(times, rows int) time.Duration {
+			began := time.Now()
+			for range times {
+				if err := c.AwaitRows(t.Context(), rows, func() Watch { return nil }); err != nil {
+					t.Error(err)
+				}
+			}
+			return time.Since(began)
+		}
+		if took := commit(100, 10_000); took > 0 {
+			t.Errorf("with no queries, they waited for %v", took)
+		}
+		defer keepQuerying(c)()
+		// No probe runs, so live writes keep half of the core.
+		if took := commit(51, 1000).Round(100 * time.Millisecond); took != 2*time.Second {
+			t.Errorf("50,000 rows took %v", took)
+		}
+		if took := commit(3, 10_000_000).Round(time.Second); took != 2*longestGap {
+			t.Errorf("huge commits took %v", took)
+		}
+		if took := commit(100, fewRows); took > 0 {
+			t.Errorf("small commits waited for %v", took)
+		}
+		pass, err := c.AwaitPass(t.Context(), 2*smallReadings, 0, nil)
+		if err != nil || pass.Waited() {
+			t.Errorf("readings waited, or got %v", err)
+		}
+		pass.Leave()
+	})
+}

@@ -92,6 +92,9 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	if size > maxCommitBytes {
 		return 0, sqlstate.Errorf(sqlstate.PastLimit, "the transaction changes %d MiB of rows, and the limit is %d MiB", size>>20, maxCommitBytes>>20)
 	}
+	if err := co.awaitRoom(ctx, mutations, c.patient); err != nil {
+		return 0, err
+	}
 	request := backend.TimesheetOf(ctx)
 	ctx = deadline.WithArrival(ctx, co.scheduler, c.patient)
 	c.floor, c.step, c.by = after.Stamp, after.Step, by
@@ -110,6 +113,20 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 		request.EndContest()
 	}
 	return stamp, err
+}
+
+// awaitRoom keeps a flood of rows from taking the cores that queries need.
+func (co *Coordinator) awaitRoom(ctx context.Context, mutations []backend.Mutation, large bool) error {
+	return co.admission.AwaitRows(ctx, len(mutations), func() admission.Watch {
+		cpu.StepAside(ctx)
+		return co.asker.Watch(ctx, large, func(yield func(keys.Key) bool) {
+			for i := range mutations {
+				if (i == 0 || mutations[i].Device != mutations[i-1].Device) && !yield(mutations[i].Device) {
+					return
+				}
+			}
+		})
+	})
 }
 
 // begin is checkTables, but takes the request's own snapshot if that will do. request may be nil.

@@ -12,8 +12,8 @@ import (
 // syncBytes is the most of one of Pebble's files that is left for one sync. Raft's syncs wait behind that.
 const syncBytes = 2 << 20
 
-// pacedFS lies under Pebble, which has no hook in a compaction but its writes. Flushes are not
-// held up, as commits wait for them.
+// pacedFS lies under Pebble, which has no hook in a compaction but its writes. Flushes wait
+// for no turn, as commits wait for them, but let the node attend to its network.
 type pacedFS struct {
 	vfs.FS
 	db *DB
@@ -44,8 +44,20 @@ func (f pacedFS) pace(file vfs.File, category vfs.DiskWriteCategory, err error) 
 		return &tricklingFile{File: pacedFile{file, task, &f.db.room}}, nil
 	case err != nil:
 		return nil, err
+	case category == flushCategory:
+		file = &flushedFile{File: file}
 	}
 	return &tricklingFile{File: file}, nil
+}
+
+type flushedFile struct {
+	vfs.File
+	pacer cpu.Pacer
+}
+
+func (f *flushedFile) Write(data []byte) (int, error) {
+	f.pacer.Add(len(data))
+	return f.File.Write(data)
 }
 
 func (f pacedFS) Unwrap() vfs.FS { return f.FS }
