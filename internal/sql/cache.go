@@ -79,6 +79,14 @@ func (c *planCache) knows(shape []byte) bool {
 	return c.shapes[string(shape)].variants != nil
 }
 
+// onlyReads reports whether a shape is known, and only as a plain query.
+func (c *planCache) onlyReads(shape []byte) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	variants := c.shapes[string(shape)].variants
+	return len(variants) > 0 && !slices.ContainsFunc(variants, func(s *statement) bool { return !s.onlyReads })
+}
+
 func (c *planCache) varied(shape []byte) []int {
 	c.mu.RLock()
 	defer c.mu.RUnlock()

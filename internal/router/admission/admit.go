@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/router/sched"
 	"shoal/internal/system/cpu"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
@@ -94,6 +95,8 @@ type Controller struct {
 	refusedAt atomic.Int64
 	// refusals has the times at which this node's clients are told of theirs.
 	refusals timetable
+	// overloaded is copied for each, which is quicker than writing its message.
+	overloaded *sqlstate.Error
 	// shedCount counts all work that was refused.
 	shedCount atomic.Uint64
 }
@@ -103,7 +106,7 @@ func New(node topology.NodeID, cores int, scheduler sched.Scheduler, tasks *cpu.
 	if tasks == nil {
 		tasks = cpu.New(cores, scheduler)
 	}
-	c := &Controller{node: node, cores: cores, scheduler: scheduler, cpu: tasks, allowance: tasks.Allowance(), cheap: newReadQueue(cores), moderate: newReadQueue(cores)}
+	c := &Controller{node: node, overloaded: Overloaded(node), cores: cores, scheduler: scheduler, cpu: tasks, allowance: tasks.Allowance(), cheap: newReadQueue(cores), moderate: newReadQueue(cores)}
 	c.liveQueue.kind, c.rowQueue.kind, c.backlogQueue.kind, c.backfillQueue.kind = liveReadings, liveReadings, backlogReadings, backfillReadings
 	return c
 }

@@ -33,7 +33,7 @@ func Overloaded(node topology.NodeID) *sqlstate.Error {
 // Shed counts a refusal, and returns its error. Besides Admit, it is for admitted work that an overload has made run out of time.
 func (c *Controller) Shed() *sqlstate.Error {
 	c.shedCount.Add(1)
-	return Overloaded(c.node)
+	return new(*c.overloaded)
 }
 
 // ShedCount returns how many requests the node has refused because it was overloaded.

@@ -110,6 +110,11 @@ func (c *connection) nextStartup() (pgproto3.FrontendMessage, error) {
 // nextMessage returns a message that is valid until the next call, except for its strings.
 func (c *connection) nextMessage() (pgproto3.FrontendMessage, error) {
 	kind, err := c.next(1)
+	for err == nil && c.refuseIfLate() {
+		if err = c.flush(); err == nil {
+			kind, err = c.next(1)
+		}
+	}
 	if c.raw.MayRest = false; err != nil {
 		return nil, err
 	}

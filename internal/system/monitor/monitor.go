@@ -217,6 +217,14 @@ func (m *Monitor) ObserveWrite(status, refusedLines int, s Statement) {
 	m.count(&s, false)
 }
 
+// CountShed counts a query that was refused for overload, and is not observed.
+func (m *Monitor) CountShed() {
+	m.statementErrors.WithLabelValues(sqlstate.Overloaded).Inc()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.current.errors++
+}
+
 // CountRefused adds to the lines that were refused.
 func (m *Monitor) CountRefused(lines int) { m.refusedLines.Add(float64(lines)) }
 
