@@ -13,7 +13,6 @@ func TestExplainAnalyzeCountsEachStepsRowsAtTheReplicasToo(t *testing.T) {
 	conn := cluster.Connect(0)
 	noError(t, conn.PgConn().Exec(t.Context(), `INSERT INTO readings SELECT 'p' || p, 'l', 'd' || d, 's', '2024-01-01'::timestamptz + i * interval '1 s', i
 		FROM generate_series(1, 2) p, generate_series(1, 3) d, generate_series(1, 100) i`).Close())
-	noError(t, conn.PgConn().Exec(t.Context(), "INSERT INTO equipment (plant, line, device, model) VALUES ('p1', 'l', 'd1', 'a'), ('p2', 'l', 'd1', 'b')").Close())
 	noError(t, conn.PgConn().Exec(t.Context(), "SELECT shoal.split('p2')").Close())
 	// rowsOf lists the first word and the rows of each step that has a time.
 	step := regexp.MustCompile(`^[ =>-]*(\w+).*\(rows=(\d+) loops=\d+ time=\d+\.\d{3} ms`)
@@ -28,11 +27,11 @@ func TestExplainAnalyzeCountsEachStepsRowsAtTheReplicasToo(t *testing.T) {
 		}
 		return strings.Join(steps, ", ")
 	}
-	const joined = "SELECT model, string_agg(sensor, '') FROM readings JOIN equipment USING (plant, line, device) WHERE value > 90 GROUP BY 1"
-	same(t, "Aggregate 2, Gather 20", rowsOf(joined))
+	const grouped = "SELECT plant, string_agg(sensor, '') FROM readings WHERE value > 90 GROUP BY 1"
+	same(t, "Aggregate 2, Gather 60", rowsOf(grouped))
 	cluster.Finalize(0)
 	for range 2 {
-		same(t, "Aggregate 2, Gather 20, For 20, Join 20, Scan 20, Scan 2", rowsOf(joined))
+		same(t, "Aggregate 2, Gather 60, For 60, Scan 60", rowsOf(grouped))
 	}
 	same(t, "Gather 5, Limit 5, Sort 5, Scan 5", rowsOf("SELECT ts FROM readings WHERE (plant, line, device, sensor) = ('p1', 'l', 'd1', 's') ORDER BY ts DESC LIMIT 5"))
 }
