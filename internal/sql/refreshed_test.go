@@ -218,3 +218,12 @@ func TestTheCookbooksAlarmsComeOnceAndGoOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeRefreshIsMadeEvenIfTheScheduleThatIsDueNeverComes(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE MATERIALIZED VIEW wide WITH (refresh = '50ms') AS SELECT generate_series(1, 2000) AS n")
+	s.Must("REFRESH MATERIALIZED VIEW wide")
+	if got := s.Must("TABLE wide"); len(got.Rows) != 2000 {
+		t.Errorf("the view has %d rows", len(got.Rows))
+	}
+}

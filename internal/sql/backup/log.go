@@ -53,33 +53,28 @@ func layoutOf(table *catalog.Table) string {
 	return fmt.Sprintf("%016x", sum.Sum64())
 }
 
-func logOf(c *catalog.Catalog, name string) (feed.Feed, error) {
+// StartLog gives a table of a stored catalog a position in later moments. It reports false if there is such a table, and it keeps no changes.
+func (s Source) StartLog(ctx context.Context, c *catalog.Catalog, name string) (isKept bool, _ error) {
 	table := c.Tables[name]
 	if table == nil || table.Feed.Backup == 0 {
-		return feed.Feed{}, sqlstate.Errorf(pgerrcode.UndefinedTable, "no table that keeps its changes for a backup is named %q", name)
+		return table == nil, nil
+	} else if f := feed.Of(c, table, nil); !f.IsStarted(c) {
+		return true, f.Start(ctx, s.Writer, s.Schema, c)
 	}
-	return feed.Of(c, table, nil), nil
-}
-
-// StartLog gives a table of a stored catalog a position in later moments.
-func (s Source) StartLog(ctx context.Context, c *catalog.Catalog, table string) error {
-	f, err := logOf(c, table)
-	if err != nil || f.IsStarted(c) {
-		return err
-	}
-	return f.Start(ctx, s.Writer, s.Schema, c)
+	return true, nil
 }
 
 // Log returns the page of a table's log that follows a position, in the transaction's snapshot. It is empty if the position has ended.
-func (s Source) Log(ctx context.Context, table, position string) ([]byte, error) {
+func (s Source) Log(ctx context.Context, name, position string) ([]byte, error) {
 	snapshot, err := s.Snapshot()
 	if err != nil {
 		return nil, err
 	}
-	f, err := logOf(snapshot.Catalog, table)
-	if err != nil {
-		return nil, err
+	table := snapshot.Catalog.Tables[name]
+	if table == nil || table.Feed.Backup == 0 {
+		return nil, sqlstate.Errorf(pgerrcode.UndefinedTable, "no table that keeps its changes for a backup is named %q", name)
 	}
+	f := feed.Of(snapshot.Catalog, table, nil)
 	page, isGood, err := f.Resume(ctx, s.Reader, snapshot, position)
 	if err != nil || !isGood {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -18,6 +19,8 @@ const (
 	leastPause, pausePerNode = 10 * time.Millisecond, time.Millisecond
 	// linger keeps what a tail knows for its readers' next calls.
 	linger = time.Second
+	// lastRead is how long a reader waits for the read that follows the end of its wait.
+	lastRead = 100 * time.Millisecond
 )
 
 // Tails waits for changes on behalf of a node's readers. All who wait for one feed share one series of reads, and
@@ -53,6 +56,8 @@ type waiter struct {
 	// gone ends when the reader no longer waits.
 	gone   context.Context
 	result *wait.Future[Page]
+	// quiet is the last read for the reader that found no changes, if there has been one.
+	quiet atomic.Pointer[Page]
 }
 
 func (f Feed) key() tailKey {
@@ -61,22 +66,42 @@ func (f Feed) key() tailKey {
 
 // Await is Feed.Read, except that it waits for some time for there to be changes. The page may be of a later snapshot.
 func (t *Tails) Await(ctx context.Context, f Feed, snapshot backend.Snapshot, given Position, patience time.Duration, beforeWait func()) (Page, error) {
-	after := given
-	if patience <= 0 || !t.isAtEnd(f, after.Stamp) {
-		page, err := f.Read(ctx, t.Reader, snapshot, after)
+	w := &waiter{given: given, after: given, result: wait.NewFuture[Page]()}
+	if patience <= 0 || !t.isAtEnd(f, given.Stamp) {
+		page, err := f.Read(ctx, t.Reader, snapshot, given)
 		if err != nil || len(page.Changes) > 0 || patience <= 0 {
 			return page, err
 		}
-		after = page.End
-	} else if err := f.check(snapshot.Catalog, after.Stamp); err != nil {
+		w.after = page.End
+		w.quiet.Store(&page)
+	} else if err := f.check(snapshot.Catalog, given.Stamp); err != nil {
 		return Page{}, err
 	}
 	beforeWait()
 	gone, leave := context.WithCancel(context.Background())
 	defer leave()
-	w := &waiter{given: given, after: after, until: time.Now().Add(patience), gone: gone, result: wait.NewFuture[Page]()}
+	w.until, w.gone = time.Now().Add(patience), gone
 	t.join(f, w)
-	return w.result.Get(ctx)
+	return w.await(ctx)
+}
+
+// await keeps to the request's own deadline, of which the tail's reads know nothing. Once a read has been made for the
+// request, that is its answer if the next is held up past the end of its wait.
+func (w *waiter) await(ctx context.Context) (Page, error) {
+	for limit := backend.TimesheetOf(ctx).Left(); ; limit = time.Until(w.until) + lastRead {
+		brief, cancel := context.WithTimeout(ctx, limit)
+		page, err := w.result.Get(brief)
+		isLate := brief.Err() != nil && ctx.Err() == nil
+		cancel()
+		switch quiet := w.quiet.Load(); {
+		case err == nil || !isLate:
+			return page, err
+		case quiet == nil:
+			return Page{}, backend.OutOfTime()
+		case time.Now().After(w.until):
+			return *quiet, nil
+		}
+	}
 }
 
 // isAtEnd reports whether a stamp is known to follow all the changes that the feed's tail has met.
@@ -165,11 +190,13 @@ func (t *Tails) poll(own *tail, waiting []*waiter) (_ []*waiter, pause time.Dura
 			w.result.Set(Page{}, err)
 		case page.doubts.touch(w.after) && w.after != w.given:
 			w.after = w.given
+			w.quiet.Store(nil)
 			return false
 		case page.doubts.touch(w.after):
 			w.result.Set(Page{}, errDoubted())
 		case len(part.Changes) == 0 && began.Before(w.until):
 			w.after = part.End
+			w.quiet.Store(&part)
 			return false
 		default:
 			w.result.Set(part, nil)

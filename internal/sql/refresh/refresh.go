@@ -41,6 +41,8 @@ const (
 	// maxBytes bounds a view's rows, of which one commit may replace all. Each counts rowBytes more than its own.
 	maxBytes, rowBytes = 128 << 20, 128
 	maxFailureBytes    = 500
+	// largeCommit counts changes.
+	largeCommit = 1000
 )
 
 // Refresher refreshes views. CPU and Memory may be nil.
@@ -65,20 +67,50 @@ var ErrDropped = sqlstate.Errorf(pgerrcode.UndefinedTable, "the materialized vie
 
 // Now returns once a view shows a snapshot that was taken during the call.
 func (r *Refresher) Now(ctx context.Context, view catalog.TableID) error {
-	v, began := &viewRefresher{Refresher: r, id: view}, time.Now()
+	v, began := &viewRefresher{Refresher: r, id: view, mayYield: true}, time.Now()
 	err := v.refresh(ctx, true)
-	for first := v.snapshot.Stamp; isOvertaken(err); {
+	for first := v.snapshot.Stamp; isOvertaken(err) || errors.Is(err, errYielded); {
+		cpu.From(ctx).Pause()
+		switch {
+		case errors.Is(err, errYielded):
+			err = v.awaitSchedule(ctx, first)
 		// Each attempt may abort a large commit that it meets, so that gets ever longer to finish in.
-		if !hasLost(err) {
-			if cpu.From(ctx).Pause(); !wait.Sleep(ctx, time.Since(began)) {
-				return ctx.Err()
-			}
+		case !hasLost(err) && !wait.Sleep(ctx, time.Since(began)):
+			return ctx.Err()
+		default:
+			err = v.begin(backend.Afresh(ctx))
 		}
-		if err = v.begin(backend.Afresh(ctx)); err == nil && (v.state.Stamp <= first || !v.view.Refresh.Filled) {
+		if err == nil && (v.state.Stamp <= first || !v.view.Refresh.Filled) {
 			err = v.refresh(backend.Afresh(ctx), true)
 		}
 	}
 	return err
+}
+
+// Two large commits of one view keep aborting each other. So a refresh that was asked for leaves one to the schedule, if that is due.
+var errYielded = errors.New("the refresh is left to the schedule")
+
+// isScheduleDue reports whether a scheduled refresh is under way, or would begin during another of this one's length.
+func (v *viewRefresher) isScheduleDue() bool {
+	return v.state.Failure == "" && v.snapshot.Now-v.state.At+v.took.Microseconds() >= v.view.Refresh.Every.Microseconds()
+}
+
+// awaitSchedule returns once the view is past a stamp, or the schedule is not due. If that saves nothing for too long, it is yielded to no more.
+func (v *viewRefresher) awaitSchedule(ctx context.Context, stamp topology.Stamp) error {
+	const pause, commitsPerQuery = 20 * time.Millisecond, 30
+	for last, since := v.state.Stamp, time.Now(); v.state.Stamp <= stamp && v.mayYield && v.isScheduleDue(); {
+		if !wait.Sleep(ctx, pause) {
+			return ctx.Err()
+		}
+		if err := v.begin(backend.Afresh(ctx)); err != nil {
+			return err
+		}
+		if cpu.From(ctx).Pause(); v.state.Stamp != last {
+			last, since = v.state.Stamp, time.Now()
+		}
+		v.mayYield = time.Since(since) < 2*Period+commitsPerQuery*v.took
+	}
+	return nil
 }
 
 // isOvertaken reports whether a refresh has given way to another, which has committed or is taking long to.
@@ -106,6 +138,9 @@ type viewRefresher struct {
 	view     *catalog.View
 	state    catalog.RefreshState
 	hasState bool
+	// mayYield is set outside the schedule. took is how long the last query did.
+	mayYield bool
+	took     time.Duration
 
 	// These are compiled when they are first needed under a version of the catalog.
 	version                       uint64
@@ -198,7 +233,10 @@ func (v *viewRefresher) refresh(ctx context.Context, alwaysSaves bool) error {
 	if failure != nil {
 		return v.saveFailure(ctx, failure)
 	}
-	next := catalog.RefreshState{Stamp: v.snapshot.Stamp, At: v.snapshot.Now, Took: time.Since(began), Rows: count, Node: v.Node}
+	if v.took = time.Since(began); v.mayYield && len(changes) >= largeCommit && v.isScheduleDue() {
+		return errYielded
+	}
+	next := catalog.RefreshState{Stamp: v.snapshot.Stamp, At: v.snapshot.Now, Took: v.took, Rows: count, Node: v.Node}
 	isRecent := v.state.Failure == "" && v.state.At <= next.At && next.At-v.state.At < heartbeat.Microseconds()
 	if len(changes) > 0 || !isRecent || alwaysSaves {
 		if err := v.save(ctx, changes, next); isOvertaken(err) {

@@ -117,7 +117,8 @@ func exportMoment(s Session, _ []types.Value) (types.Value, error) {
 }
 
 func startLog(s Session, args []types.Value) (types.Value, error) {
-	return types.NewBool(true), s.Backup().StartLog(s.Context(), s.Committed(), args[0].Text())
+	isKept, err := s.Backup().StartLog(s.Context(), s.Committed(), args[0].Text())
+	return types.NewBool(isKept), err
 }
 
 func exportLog(s Session, args []types.Value) (types.Value, error) {

@@ -14,6 +14,7 @@ import (
 	"shoal/internal/system/objects"
 	"shoal/internal/system/wait"
 	"shoal/internal/tools/client"
+	"shoal/internal/values/sqlstate"
 )
 
 const (
@@ -129,15 +130,19 @@ func startLogs(ctx context.Context, connection *pgx.Conn) error {
 	}
 	for _, d := range definitions {
 		if err == nil && isTable(d) {
-			err = startLog(ctx, connection, d.Name)
+			_, err = startLog(ctx, connection, d.Name)
 		}
 	}
-	return client.PassingIf(err, pgerrcode.SerializationFailure, pgerrcode.UndefinedTable)
+	return client.PassingIf(err, pgerrcode.SerializationFailure)
 }
 
-func startLog(ctx context.Context, connection *pgx.Conn, table string) error {
-	_, err := connection.Exec(ctx, "SELECT shoal.start_log($1)", table)
-	return err
+// startLog reports false if the table keeps no changes. One that has been dropped, renamed or truncated meanwhile is left to the next moment.
+func startLog(ctx context.Context, connection *pgx.Conn, table string) (isKept bool, _ error) {
+	err := connection.QueryRow(ctx, "SELECT shoal.start_log($1)", table).Scan(&isKept)
+	if client.Code(err) == sqlstate.SnapshotTooOld {
+		return true, nil
+	}
+	return isKept, err
 }
 
 // newest returns nil unless the newest backup can be followed.

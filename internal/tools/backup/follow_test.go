@@ -17,6 +17,7 @@ import (
 
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/system/objects/s3test"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 )
@@ -344,4 +345,26 @@ func TestMomentsAreTakenWhileTheFollowerIsBehind(t *testing.T) {
 	f.mark()
 	_, restored := restoreAt(t, f.dir, at)
 	expectAnswers(t, restored, queries, want)
+}
+
+func TestAFollowerOfABucketTakesFurtherBackupsAndMovesOnToThem(t *testing.T) {
+	t.Parallel()
+	source, options := nodetest.Start(t, 1), backup.Options{Env: s3test.Start(t).Env}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	c, backups := source.Connect(0), 0
+	err := (&backup.Follower{Options: options, Target: client.Target{source.SQLURL(0)}, Address: s3test.Address, Every: time.Second, BackedUp: func(*backup.Manifest) {
+		backups++
+		if mustRun(t, c, fmt.Sprintf(addReadings, "readings", "n", backups, backups)); backups == 3 {
+			stop()
+		}
+	}}).Run(ctx)
+	to := nodetest.Start(t, 1)
+	if err == nil {
+		_, err = backup.Restore(t.Context(), client.Target{to.SQLURL(0)}, s3test.Address, options)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectSame(t, c, to.Connect(0), "TABLE readings ORDER BY 1, 2, 3, 4, 5")
 }

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/storage/export"
@@ -27,7 +26,7 @@ const (
 	// A table that is dropped or truncated takes its last changes with it, and so the moments since that read.
 	readEvery, saveEvery = 250 * time.Millisecond, time.Second
 	// lastPatience is how long the last moment may take, once the follower has been stopped.
-	lastPatience = 5 * time.Second
+	lastPatience = 15 * time.Second
 )
 
 var errWentBack = errors.New("the cluster is behind the changes that were saved, so it needs a new backup")
@@ -162,10 +161,10 @@ func (w *logWriter) step(ctx context.Context, link *client.Link) error {
 // startMissing starts the logs that a moment lacks.
 func startMissing(ctx context.Context, connection *pgx.Conn, m *Manifest) error {
 	for _, name := range unlogged(m) {
-		if err := startLog(ctx, connection, name); client.Code(err) == pgerrcode.UndefinedTable {
-			return startLogs(ctx, connection)
-		} else if err != nil {
+		if isKept, err := startLog(ctx, connection, name); err != nil {
 			return err
+		} else if !isKept {
+			return startLogs(ctx, connection)
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/storage/corrections"
 	"shoal/internal/system/objects"
 	"shoal/internal/tools/client"
 )
@@ -63,16 +64,19 @@ func (o Options) prepare(ctx context.Context, target client.Target, address stri
 		}
 	}
 	var aside *excerpt
+	wanted := corrections.EveryTime
 	if o.As != "" {
 		target.Await(ctx)
 		if aside, err = o.newExcerpt(ctx, target, manifest); err != nil {
 			return nil, err
+		} else if aside.readings != nil {
+			wanted = aside.readings.window
 		}
 	}
 	// The edits may leave few of the segments.
 	check := verifier{store, Options{Streams: o.Streams, SkipVerify: true}, map[string]error{}}
 	if err = check.verify(ctx, manifest); err == nil {
-		err = chosen.replay(ctx, store, o.Streams)
+		err = chosen.replay(ctx, store, wanted, o.Streams)
 	}
 	if err == nil && aside != nil {
 		err = aside.take(ctx, store, manifest)

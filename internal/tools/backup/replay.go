@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/export"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
@@ -63,8 +64,8 @@ type replayer interface {
 	apply(ctx context.Context, store *staging, parts []Part) ([]Part, error)
 }
 
-// replay brings the parts up to the moment, of those tables that the manifest still wants.
-func (m moment) replay(ctx context.Context, store *staging, streams int) error {
+// replay brings the parts up to the moment, of those tables that the manifest still wants. It may leave out the readings outside a window.
+func (m moment) replay(ctx context.Context, store *staging, wanted scan.Window, streams int) error {
 	if m.files == nil {
 		return nil
 	}
@@ -85,7 +86,8 @@ func (m moment) replay(ctx context.Context, store *staging, streams int) error {
 		} else if d.Kind == client.RowTable || d.Kind == client.RejectedTable {
 			replayers[table.ID] = &rowChanges{table: table, hasRisen: table.From > m.Copies[table.ID].From, spool: spill}
 		} else {
-			replayers[table.ID] = sorter.newTable(table, d.Kind == client.TextTable, table.From > m.Copies[table.ID].From)
+			window := scan.Window{From: max(table.From, wanted.From), To: wanted.To}
+			replayers[table.ID] = sorter.newTable(table.Name, window, d.Kind == client.TextTable, table.From > m.Copies[table.ID].From)
 		}
 	}
 	err = m.eachFile(ctx, streams, func(f logFile, file io.Reader) error {

@@ -3,9 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
-	"math"
 
-	"shoal/internal/contract/scan"
 	"shoal/internal/storage/export"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/keys"
@@ -23,8 +21,8 @@ func (t *readingChanges) apply(ctx context.Context, store *staging, parts []Part
 	if err != nil {
 		return nil, err
 	}
-	return store.addPages(t.table.Name, t.isText, func(add func(*export.Page) error) error {
-		e := pageEditor{files: storedSegments(ctx, store), add: add, page: export.Page{From: t.table.From}}
+	return store.addPages(t.table, t.isText, func(add func(*export.Page) error) error {
+		e := pageEditor{files: storedSegments(ctx, store), add: add, page: export.Page{From: t.window.From}}
 		// addNewBefore adds the sensors that the copy lacks.
 		addNewBefore := func(limit *export.Sensor) error {
 			for device, name, found := sorted.peek(); found && limit.Compare(device, name) > 0; device, name, found = sorted.peek() {
@@ -36,7 +34,7 @@ func (t *readingChanges) apply(ctx context.Context, store *staging, parts []Part
 		}
 		var last export.Sensor
 		err := eachWholePage(ctx, store, parts, func(page *export.Page) error {
-			if err := errors.Join(e.flush(), page.Narrow(e.files, scan.Window{From: t.table.From, To: math.MaxInt64})); err != nil {
+			if err := errors.Join(e.flush(), page.Narrow(e.files, t.window)); err != nil {
 				return err
 			}
 			e.page = export.Page{From: page.From, Segments: page.Segments, Layered: page.Layered, Barred: page.Barred}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/changelog"
 	"shoal/internal/storage/export"
 	"shoal/internal/values/keys"
@@ -30,8 +31,10 @@ type sorter struct {
 // readingChanges is the replayer of a table of readings.
 type readingChanges struct {
 	*sorter
-	table  export.LoggedTable
+	table  string
 	isText bool
+	// window has the readings that are wanted.
+	window scan.Window
 	// hasRisen says that the table's From is above that of its copy.
 	hasRisen bool
 
@@ -49,8 +52,8 @@ type deviceChanges struct {
 	sensors []export.Changes
 }
 
-func (s *sorter) newTable(table export.LoggedTable, isText, hasRisen bool) *readingChanges {
-	t := &readingChanges{sorter: s, table: table, isText: isText, hasRisen: hasRisen, names: map[string]int{}, devices: map[string]*deviceChanges{}}
+func (s *sorter) newTable(table string, window scan.Window, isText, hasRisen bool) *readingChanges {
+	t := &readingChanges{sorter: s, table: table, window: window, isText: isText, hasRisen: hasRisen, names: map[string]int{}, devices: map[string]*deviceChanges{}}
 	s.tables = append(s.tables, t)
 	return t
 }
@@ -74,6 +77,9 @@ func (t *readingChanges) add(went bool, pack []byte) error {
 			number, t.names[r.Sensor] = len(t.names), len(t.names)
 		}
 		for i, device := range r.Devices {
+			if r.Times[i] < t.window.From || r.Times[i] > t.window.To {
+				continue
+			}
 			d := t.packed[device]
 			at, found := slices.BinarySearch(d.numbers, number)
 			if !found {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"shoal/internal/tools/torture/mix/fleet"
@@ -34,11 +35,13 @@ func newMoments(r *traffic.Run) *traffic.Work {
 		}
 		life := time.Duration(10+w.Rand.IntN(20)) * time.Second
 		began := time.Now()
-		if err := r.Command(ctx, life, args...); time.Since(began) < life {
-			r.Count("follower failed")
-			r.Example.LoadOrStore(fmt.Sprint("follower at ", r.Now()), err)
-		} else {
+		switch err := r.Command(ctx, life, args...); {
+		case time.Since(began) >= life:
 			r.Count("follower killed")
+		case strings.Contains(fmt.Sprint(err), "failed to connect"):
+			r.Count("follower found no node")
+		case ctx.Err() == nil:
+			r.Violate("follower", "it ended by itself at %v: %v", r.Now(), err)
 		}
 	}
 	mark := func(ctx context.Context, w *traffic.Writer) {
@@ -56,7 +59,7 @@ func newMoments(r *traffic.Run) *traffic.Work {
 	}
 	return &traffic.Work{
 		Schema:  []string{"CREATE TABLE IF NOT EXISTS @moments (n int PRIMARY KEY)"},
-		Clients: []traffic.Client{{Copies: 1, Pause: time.Second, Step: follow}, {Copies: 1, Pause: time.Millisecond, Step: mark}},
+		Clients: []traffic.Client{{Copies: 1, Pause: time.Second, Step: follow}, {Copies: 1, Pause: 200 * time.Millisecond, Step: mark}},
 		Finish: func(ctx context.Context) (err error) {
 			if err := r.Shoal(ctx, "backup", "verify", place); err != nil {
 				r.Violate("backup", "%v", err)
