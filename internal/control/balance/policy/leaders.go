@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -17,8 +18,9 @@ const (
 	// A range that is widely followed leaves a leader whose machine is over hurriedBusy, for one that is
 	// quieter by quieterBy.
 	hurriedBusy, quieterBy = 0.55, 0.15
-	// Any range leaves a leader whose host withholds stolenLead more of its time than another voter's.
-	stolenLead = 0.15
+	// Any range leaves a leader whose host withholds stolenLead more of its time than another voter's, or
+	// crowdedStolenLead more if that leads two thirds of its ranges.
+	stolenLead, crowdedStolenLead = 0.15, 0.25
 )
 
 // leadFromQuietest moves the leadership of a range that many follow off a busy machine. Every copy
@@ -43,10 +45,19 @@ func (p *Planner) leadFromQuietest(now time.Duration, r *Range, c *Cluster) (Ste
 // leadFromPromptest moves the leadership off a virtual machine that its host keeps waiting. Reads and
 // writes wait for the leader, but only for the quicker of the other two voters.
 func (p *Planner) leadFromPromptest(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	from, to := c.node(r.Leader), c.costliest(voters(r.Range), func(node *backend.NodeStatus) float64 { return -node.MachineStolen })
-	if !r.CaughtUp || now-p.leadingSince < handOverWait || to.State != backend.NodeLive || from.MachineStolen < to.MachineStolen+stolenLead {
+	from := c.node(r.Leader)
+	// Leading is load, and a full machine's host withholds more. So all of a cell's ranges seldom go to one node.
+	prompter := slices.DeleteFunc(voters(r.Range), func(id topology.NodeID) bool {
+		node := c.node(id)
+		return node.State != backend.NodeLive || from.MachineStolen < node.MachineStolen+stolenLead ||
+			3*node.Leaders >= 2*node.Replicas && node.Leaders > leaderTolerance && from.MachineStolen < node.MachineStolen+crowdedStolenLead
+	})
+	if !r.CaughtUp || now-p.leadingSince < handOverWait || len(prompter) == 0 {
 		return Step{}, false
 	}
+	to := c.costliest(prompter, func(node *backend.NodeStatus) float64 {
+		return -node.MachineStolen - stolenLead*float64(node.Leaders)/float64(max(node.Replicas, 1))
+	})
 	return Step{
 		Kind: TransferLeader, From: from.ID, To: to.ID, Claim: &Claim{Range: r.ID, Purpose: ForLeaders},
 		Reason: fmt.Sprintf("leaders: node %d's host withholds %.0f%% of its time, and node %d's %.0f%%", from.ID, 100*from.MachineStolen, to.ID, 100*to.MachineStolen),
