@@ -375,6 +375,13 @@ func (c *Clock) Estimate() topology.Stamp {
 	return c.reader.estimate(c.now)
 }
 
+// Foresee guesses a stamp that is a little above that of a read which begins now.
+func (c *Clock) Foresee() topology.Stamp {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.reader.guess(c.env.Now()+3*c.reader.typical/2, c.reader.reached.stamp, Ticks(maxHedgeAfter))
+}
+
 // Stats counts a node's reading since it started.
 type Stats struct {
 	// Pushes of the Rounds did not find a majority in agreement.

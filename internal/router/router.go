@@ -95,7 +95,7 @@ type Copies interface {
 	serve.Copies
 	gather.Copier
 	// Expect is that of forward.Forwarder.
-	Expect(keys.Key)
+	Expect(keys.Key, topology.Stamp)
 }
 
 // Executor runs query fragments, and merges their results for other nodes.
@@ -165,9 +165,9 @@ func New(config Config) *Router {
 // onlyReplicas is the Copies of a node that keeps no read replicas.
 type onlyReplicas struct{ *replica.Host }
 
-func (onlyReplicas) Asked(*topology.Range) {}
-func (onlyReplicas) Expect(keys.Key)       {}
-func (onlyReplicas) Late(*topology.Range)  {}
+func (onlyReplicas) Asked(*topology.Range)           {}
+func (onlyReplicas) Expect(keys.Key, topology.Stamp) {}
+func (onlyReplicas) Late(*topology.Range)            {}
 
 // UseRoutes is that of choose.View. It is called every second or two, and then keeps the servers' links open.
 func (r *Router) UseRoutes(routes choose.Routes) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/replication/replica"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -20,8 +21,9 @@ const (
 	dozeInterval, dozeBytes = 3 * tickInterval, 32 << 10
 )
 
-// Expect says that a read of a key is about to get its stamp.
-func (h *Host) Expect(key keys.Key) {
+// Expect says that a read of a key is about to get a stamp, which will probably be no higher than the given one.
+// A range that closes on demand is asked for that meanwhile.
+func (h *Host) Expect(key keys.Key, stamp topology.Stamp) {
 	rest := h.copies.Load().from(key)
 	if len(rest) == 0 || rest[0].Range.Span.Start > key {
 		return
@@ -29,7 +31,11 @@ func (h *Host) Expect(key keys.Key) {
 	id := rest[0].Range.ID
 	h.config.Scheduler.Run(func() {
 		h.now = h.config.Scheduler.Now()
-		if f := h.feed(id); f != nil && f.head.Ahead && h.wake(f, nudgeFor) {
+		switch f := h.feed(id); {
+		case f == nil || !f.stands():
+		case !f.head.Ahead:
+			h.addDemand(f, replica.Demand{Stamp: stamp})
+		case h.wake(f, nudgeFor):
 			h.report(f, false)
 		}
 	})

@@ -376,8 +376,11 @@ func (h *Host) checkLate(f *feed) {
 
 func (h *Host) tickSubscription(f *feed) {
 	c := f.readReplica
-	switch {
-	case c.searchSince != 0 && h.now-c.searchSince > searchTimeout:
+	switch timedOut := c.searchSince != 0 && h.now-c.searchSince > searchTimeout; {
+	case timedOut && c.stands && c.feeder != 0 && c.data != nil:
+		// Its range is stuck, and all its servers would load it again from voters that are in no state for that.
+		c.searchSince, c.lateSince, c.demand.Stamp = 0, 0, 0
+	case timedOut:
 		h.giveUp(f, "no feeder has newer entries")
 		return
 	case c.feeder == 0 && h.now >= c.searchAt:

@@ -48,6 +48,8 @@ type Clock interface {
 	Await(ctx context.Context, stamp topology.Stamp) error
 	// Expedite says that a client is about to wait for a stamp, and for nothing else.
 	Expedite(stamp topology.Stamp)
+	// Foresee guesses a little above the stamp of a Read that begins now.
+	Foresee() topology.Stamp
 	Tempo() clock.Tempo
 	// Version returns the highest version of the catalog that a read has carried.
 	Version() uint64

@@ -29,8 +29,8 @@ type Forwarder struct {
 	Clock     ask.Clock
 	Scheduler sched.Scheduler
 	Admission *admission.Controller
-	// Expect is told of a key that is about to be read, so that its copy can catch up while the clock is. It must not block.
-	Expect func(keys.Key)
+	// Expect is told of a key that is about to be read, at about a stamp, so that its copy can catch up while the clock is. It must not block.
+	Expect func(keys.Key, topology.Stamp)
 	// Combine appends to out one partial result that stands for all the given ones.
 	Combine func(ctx context.Context, fragment, args []byte, results [][]byte, out []byte) ([]byte, error)
 	// ReplyBytes is how much it gathers before it answers for what it has.
@@ -69,7 +69,7 @@ func (f *Forwarder) gather(ctx context.Context, request *protocol.ReadRequest, r
 	onward := request.Query
 	if onward.Depth++; onward.Stamp == 0 {
 		if len(request.Pieces) > 0 {
-			f.Expect(request.Pieces[0].Span.Start)
+			f.Expect(request.Pieces[0].Span.Start, f.Clock.Foresee())
 		}
 		// The request has arrived, so its statement had, and this read of the clock is good for it.
 		if reply.Reading, err = f.Asker.ReadClockFor(ctx); err != nil {

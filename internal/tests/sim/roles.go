@@ -13,6 +13,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
+func (t taskClock) Foresee() topology.Stamp { return t.clock.Foresee() }
+
 func (t taskClock) Walls() (wall, safe int64) { return t.clock.Walls() }
 
 // chooseHubs gives most nodes a table of their own, so that no two agree on the shares or on who serves them. The servers

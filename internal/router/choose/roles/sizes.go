@@ -33,7 +33,7 @@ const (
 	// A zone has a relay of the clock for every easyAskers servers and busy nodes, up to its part of easyRelays, and then for every
 	// mostAskers. More relays cost the keepers nothing, since each then makes fewer rounds.
 	easyAskers, mostAskers, easyRelays = 6, 12, 12
-	// A node uses at least usualRelays while they are up, and up to mostRelays of its own zone.
+	// A node uses mostRelays, so that it can leave out slow ones. On a shared machine, usualRelays are enough.
 	usualRelays, mostRelays = 2, 4
 )
 

@@ -92,10 +92,15 @@ func (v *vantage) inTurn(seats []topology.NodeID, turn, limit int, usable func(t
 	return nodes
 }
 
+func (v *vantage) sharesMachine() bool {
+	load := v.Load(v.self.ID)
+	return isShared(float64(load.Cores), float64(load.MachineCores))
+}
+
 // seatOfRelay returns the node's among those of all teams, if it should keep a timetable. On a shared machine, packets are cheap.
 func (v *vantage) seatOfRelay() (seat clock.Seat) {
-	place, load := slices.Index(v.own.Relays, v.self.ID), v.Load(v.self.ID)
-	if place < 0 || place >= v.own.RelaysInUse || isShared(float64(load.Cores), float64(load.MachineCores)) {
+	place := slices.Index(v.own.Relays, v.self.ID)
+	if place < 0 || place >= v.own.RelaysInUse || v.sharesMachine() {
 		return seat
 	}
 	for _, team := range v.Table.Teams {
@@ -122,8 +127,12 @@ func (v *vantage) relays(plan *Plan, seat int) (usual, spare []topology.NodeID) 
 	}
 	// Neighbours' timetables fill each other's gaps.
 	usual = v.inTurn(v.own.Relays, turn%max(len(v.own.Relays), 1), mostRelays, v.isUp)
+	wanted := mostRelays
+	if v.sharesMachine() {
+		wanted = usualRelays
+	}
 	for _, team := range v.others {
-		usual = append(usual, v.inTurn(team.Relays, seat, usualRelays-len(usual), v.isUp)...)
+		usual = append(usual, v.inTurn(team.Relays, seat, wanted-len(usual), v.isUp)...)
 	}
 	// With a spare, the clock never turns to the keepers. The first servers still do, for the rest.
 	if v.Size > CrowdLimit && len(usual) >= usualRelays && (!plan.IsServer || seat >= usualRelays) {
