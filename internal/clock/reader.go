@@ -190,7 +190,7 @@ func (r *reader) pacedAt(earliest time.Duration, tempo Tempo) time.Duration {
 func (r *reader) pauseEnd(tempo Tempo) time.Duration {
 	onlyPatient := r.eagerRound <= r.served && r.eagerFor <= r.reached.stamp
 	pause := r.pace()
-	if onlyPatient && tempo >= Busy {
+	if onlyPatient && tempo >= Brisk {
 		pause = r.untilNextRound(r.sentAt, tempo)
 	}
 	switch {

@@ -11,21 +11,23 @@ const (
 	// Idle is for a node with few requests and cores to spare.
 	Idle Tempo = iota - 1
 	Usual
-	// Busy is for one whose clients would keep it in rounds all the time.
+	// Brisk is for one whose clients keep it in rounds all the time. From here on, patient writes wait to share packets and syncs.
+	Brisk
+	// Busy is for such a node on a machine that is filling up.
 	Busy
-	// Full is for a busy one that is short of cores.
+	// Full is for one that is short of cores.
 	Full
 )
 
 // Round returns the least time between two rounds for clients that have their own rhythm. Others keep the quickest.
-func (t Tempo) Round() time.Duration { return pace << max(t, Usual) }
+func (t Tempo) Round() time.Duration { return pace << max(t-Brisk, 0) }
 
 // Beat returns the least time between two beats.
 func (t Tempo) Beat() time.Duration {
-	if t == Usual || t == Full {
-		return 4 * t.Round()
+	if t == Idle || t == Busy {
+		return 2 * t.Round()
 	}
-	return 2 * t.Round()
+	return 4 * t.Round()
 }
 
 // Tempo returns what SetTempo was last given, or Usual.
@@ -47,8 +49,9 @@ const (
 	busyRequests = 400
 	// A node under lightCores has few writes to batch, and spends little on rounds.
 	lightCores = 0.2
-	// A machine is idle up to idleMachine, and full from fullMachine, where waits for a core outlast those for a round.
-	idleMachine, fullMachine = 0.5, 0.85
+	// A machine is idle up to idleMachine. From busyMachine an eighth of a node's CPU is worth more than 1.6 ms of each
+	// query, and from fullMachine waits for a core outlast those for a round.
+	idleMachine, busyMachine, fullMachine = 0.5, 0.6, 0.85
 	// A slower tempo is kept until the load is this share of what began it, since it lowers the load itself.
 	keptDownTo = 0.7
 )
@@ -58,12 +61,14 @@ func (t Tempo) Under(load Load) Tempo {
 	reaches := func(slower Tempo, measure, limit float64) bool {
 		return measure >= limit || t >= slower && measure >= keptDownTo*limit
 	}
-	busy := reaches(Busy, load.Requests, busyRequests)
+	busy := reaches(Brisk, load.Requests, busyRequests)
 	switch {
 	case busy && reaches(Full, load.Fullness, fullMachine):
 		return Full
-	case busy:
+	case busy && reaches(Busy, load.Fullness, busyMachine):
 		return Busy
+	case busy:
+		return Brisk
 	case reaches(Usual, load.Cores, lightCores) || reaches(Usual, load.Fullness, idleMachine):
 		return Usual
 	}

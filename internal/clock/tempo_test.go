@@ -15,11 +15,13 @@ func TestTheTempoFollowsTheLoadAndDoesNotSwingWithItsOwnGain(t *testing.T) {
 		{Load{Requests: 50, Cores: 0.05, Fullness: 0.95}, Usual},
 		{Load{Requests: 50, Cores: 2, Fullness: 0.1}, Usual},
 		{Load{Requests: 350, Cores: 0.3, Fullness: 0.1}, Usual},
-		{Load{Requests: 700, Cores: 0.3, Fullness: 0.1}, Busy},
+		{Load{Requests: 700, Cores: 0.3, Fullness: 0.1}, Brisk},
+		{Load{Requests: 350, Cores: 0.3, Fullness: 0.55}, Brisk},
 		{Load{Requests: 350, Cores: 0.1, Fullness: 0.7}, Busy},
 		{Load{Requests: 5000, Cores: 1, Fullness: 0.9}, Full},
 		{Load{Requests: 5000, Cores: 0.8, Fullness: 0.7}, Full},
-		{Load{Requests: 5000, Cores: 0.8, Fullness: 0.4}, Busy},
+		{Load{Requests: 5000, Cores: 0.8, Fullness: 0.5}, Busy},
+		{Load{Requests: 5000, Cores: 0.8, Fullness: 0.4}, Brisk},
 		{Load{}, Idle},
 	} {
 		if tempo = tempo.Under(step.load); tempo != step.want {
@@ -33,7 +35,7 @@ func TestASlowTempoSparesRoundsOnlyForPatientReaders(t *testing.T) {
 		tempo   Tempo
 		patient bool
 		every   time.Duration
-	}{{Usual, true, pace}, {Busy, true, 2 * pace}, {Full, true, 4 * pace}, {Full, false, pace}} {
+	}{{Usual, true, pace}, {Brisk, true, pace}, {Busy, true, 2 * pace}, {Full, true, 4 * pace}, {Full, false, pace}} {
 		w := newWorld(t, 1, 3, 1, 2, 3)
 		w.run(time.Second)
 		clock := w.node(1).clock

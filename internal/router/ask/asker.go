@@ -187,7 +187,7 @@ func (a *Asker) Write(ctx context.Context, job *gather.Write, span keys.Span) er
 // MayKeep reports whether a request's writes may be kept, to share packets and syncs. That pays on a busy node,
 // and in a large cluster, whose nodes have too few writes to share anything otherwise.
 func (a *Asker) MayKeep(ctx context.Context) bool {
-	return (a.config.View.Large.Load() || a.config.Clock.Tempo() >= clock.Busy) && wait.IsPatient(ctx)
+	return (a.config.View.Large.Load() || a.config.Clock.Tempo() >= clock.Brisk) && wait.IsPatient(ctx)
 }
 
 // Locate is that of choose.View.

@@ -10,8 +10,10 @@ import (
 
 const (
 	tempoInterval = time.Second
-	// An operator who sets shoal.lead under quickLead wants quick writes at any load.
-	quickLead = 30 * time.Millisecond
+	// An operator who sets shoal.lead under quickLead wants quick writes at any load. One who sets it to thriftyLead or more
+	// has other uses for idle cores. That saves an eighth of a busy node's CPU, and is not the default because
+	// a typical query takes 1.6 ms longer (journal/tempo.md).
+	quickLead, thriftyLead = 30 * time.Millisecond, 100 * time.Millisecond
 )
 
 // tempoJob has the node's rounds and beats follow its load.
@@ -25,12 +27,14 @@ func (n *Node) tempoJob() upkeep.Job {
 			Requests: max(own.QueriesPerSecond, float64(reads-before)/max(elapsed, tempoInterval).Seconds()),
 			Cores:    own.CPUMillisPerSecond / 1000, Fullness: n.balancer.Fullness(),
 		})
-		switch {
+		switch lead := n.router.NewestCatalog().Settings.Lead; {
 		case n.router.IsLarge():
 			// Its relays and hubs batch already, and each of their levels would add the wait.
 			tempo = clock.Usual
-		case n.router.NewestCatalog().Settings.Lead < quickLead:
+		case lead < quickLead:
 			tempo = min(tempo, clock.Usual)
+		case lead >= thriftyLead && tempo == clock.Brisk:
+			tempo = clock.Busy
 		}
 		n.clock.SetTempo(tempo)
 		return nil

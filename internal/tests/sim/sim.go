@@ -355,7 +355,7 @@ func (c *simulation) torment() {
 	}
 	if s.tempos {
 		c.keepDoing(s.length/40, func() {
-			c.anyServer().clock.SetTempo(pick(c.world, clock.Idle, clock.Usual, clock.Busy, clock.Full, clock.Full))
+			c.anyServer().clock.SetTempo(pick(c.world, clock.Idle, clock.Usual, clock.Brisk, clock.Busy, clock.Full, clock.Full))
 		})
 	}
 	if s.hotSpots {
