@@ -63,6 +63,7 @@ func (w *segmentsWriter) add(sensor string, device keys.Key, times []int64, valu
 			return err
 		}
 		w.writer = segment.NewWriter(w.draft, segment.NewID(), w.output.Format())
+		w.writer.Pace = func() { _ = cpu.Yield(w.ctx) } // The next yield fails too.
 	}
 	w.sensor, w.device = sensor, device
 	return cmp.Or(w.writer.Add(sensor, device, times, values), cpu.Yield(w.ctx))

@@ -54,6 +54,9 @@ func widen(w *scan.Window, from, to int64) { w.From, w.To = min(w.From, from), m
 
 // Writer writes one segment. It holds a run's chunks, and all the tables and totals, in memory. It belongs to one goroutine.
 type Writer struct {
+	// Pace, if set, is called between the steps of ending a run, which can have millions of readings.
+	Pace func()
+
 	frames frameWriter
 	format Format
 	coder  chunkCoder
@@ -140,6 +143,12 @@ func (w *Writer) cutChunks(least int) {
 
 func (w *Writer) endDevice() { w.cutChunks(1) }
 
+func (w *Writer) pace() {
+	if w.Pace != nil {
+		w.Pace()
+	}
+}
+
 // mergeDays returns a row for each device and day. The chunks must be by device.
 func mergeDays(chunks []placedRow) (days []placedRow) {
 	for _, r := range chunks {
@@ -162,6 +171,7 @@ func (w *Writer) endRun() {
 	}
 	slices.SortStableFunc(w.rows, func(a, b placedRow) int { return cmp.Compare(floorDiv(a.FirstTime, hour), floorDiv(b.FirstTime, hour)) })
 	for _, own := range w.rows {
+		w.pace()
 		w.frames.write(w.chunks[own.chunk.offset:][:own.chunk.size])
 		widen(&r.window, own.FirstTime, own.LastTime)
 	}
@@ -191,6 +201,7 @@ func (w *Writer) cutLeaves(r *writtenRun) {
 		for n < len(rows) && floorDiv(rows[n].FirstTime, hour) == floorDiv(rows[n-1].FirstTime, hour) {
 			n++
 		}
+		w.pace()
 		var l leaf
 		window.From = noTimes.From
 		for _, own := range rows[:n] {
@@ -217,6 +228,7 @@ func (w *Writer) summarize(withCells []placedRow) writtenTotals {
 		isNeeded := w.own.start(&owner.row) || w.totals.width() > 0
 		for ; len(rest) > 0 && rest[0].device == owner.device && rest[0].LastTime <= owner.LastTime; rest = rest[1:] {
 			if r := &rest[0]; isNeeded {
+				w.pace()
 				chunk.times, chunk.values = chunk.times[:0], chunk.values[:0]
 				_, err := w.coder.read(&chunk, w.chunks[r.chunk.offset:][:r.chunk.size], &r.Summary, everyTime)
 				w.frames.err = cmp.Or(w.frames.err, err)
