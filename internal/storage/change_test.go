@@ -113,6 +113,38 @@ func TestRetriedCommitAppliesOnce(t *testing.T) {
 	expectRows(t, left, 5, nil, 1)
 }
 
+func TestARepeatFindsItsRecordAmongManyWhereverTheRangeHasGone(t *testing.T) {
+	const commits, lifetime = 400, 50
+	fs := vfs.NewCrashableMem()
+	r, lasting := newWhole(t, fs), request(255, deviceB)
+	commit := func(n int64) command.Change {
+		device := []keys.Key{deviceA, deviceB}[n%2]
+		own := command.Request{ID: command.RequestID{byte(n >> 8), byte(n)}, Anchor: device, Deadline: topology.Stamp(n + lifetime)}
+		return change(command.Commit, own, mutation(device, max(n-2, 0), n))
+	}
+	expect(t, r, 1, decide(command.Decide, lasting, command.Committed, 0), command.Done)
+	for n := int64(1); n <= commits; n++ {
+		expect(t, r, topology.Stamp(n), commit(n), command.Done)
+	}
+	expectRecords := func(r *Range) {
+		t.Helper()
+		for n := int64(commits - lifetime); n <= commits; n++ {
+			if got := expect(t, r, commits, commit(n), command.Done).Decision.Stamp; got != topology.Stamp(n) {
+				t.Fatalf("the repeat of commit %d was stamped %d", n, got)
+			}
+		}
+		expect(t, r, commits, commit(commits-lifetime-1), command.Expired)
+		expect(t, r, commits, change(command.Prepare, lasting, mutation(deviceB, commits-1, 1)), command.Decided)
+	}
+	expectRecords(r)
+	other := newWhole(t, vfs.NewMem())
+	expectRecords(stage(t, r.Export(), other.store, 1, keyspace.Everything).Install(nil, []statemachine.Range{other}, ignore).(*Range))
+	left, right := splitAt(r, deviceB)
+	r = left.Merge(right, statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
+	expectRecords(r)
+	expectRecords(reopen(t, fs, r)[0])
+}
+
 func TestConflictChangesNothing(t *testing.T) {
 	r := newWhole(t, vfs.NewMem())
 	expect(t, r, 1, change(command.Commit, request(1, deviceA), mutation(deviceB, 0, 2)), command.Done)

@@ -47,6 +47,7 @@ func (l entryLayout) bytes() int { return max(int(l.valueShift()+uint(l.valueBit
 type fixedEncoder struct {
 	// heads holds each reading's sensor's number, above the flag for a new device.
 	heads   []uint32
+	numbers sensorNumbers
 	sensors []sensorValues
 	devices deviceEncoder
 }
@@ -72,9 +73,7 @@ func (s *sensorValues) add(value float64) {
 	} else if value > s.high {
 		s.high = value
 	}
-	if math.Float64bits(float64(float32(value))) != math.Float64bits(value) {
-		s.inFloat32 = false
-	}
+	s.inFloat32 = s.inFloat32 && math.Float64bits(float64(float32(value))) == math.Float64bits(value)
 	for ; s.scale <= block.MaxDecimals; s.scale++ {
 		if _, result := block.Scale(value, s.scale); result == block.Exact {
 			break
@@ -126,13 +125,13 @@ func encodeFixed(dst []byte, readings []backend.Reading) []byte {
 
 // survey lists the readings' heads, sensors and devices.
 func (e *fixedEncoder) survey(readings []backend.Reading) (earliest, latest int64) {
-	var numbers sensorNumbers
+	defer e.numbers.forget()
 	e.heads, e.sensors = slices.Grow(e.heads[:0], len(readings))[:len(readings)], e.sensors[:0]
 	e.devices.start(readings[0].Device)
 	earliest, latest = readings[0].Time, readings[0].Time
 	for i := range readings {
 		r := &readings[i]
-		number, isNew := numbers.number(r)
+		number, isNew := e.numbers.number(r)
 		if isNew {
 			e.sensors = append(e.sensors, sensorValues{first: i, low: r.Value, high: r.Value, inFloat32: true})
 		}

@@ -52,12 +52,23 @@ func (s *sensorNumbers) number(r *backend.Reading) (number int, isNew bool) {
 	return s.count - 1, true
 }
 
+// forget keeps the map, unless it has grown so large that clearing it again would be slow.
+func (s *sensorNumbers) forget() {
+	const mostKept = 4096
+	rest := s.rest
+	if len(rest) > mostKept {
+		rest = nil
+	}
+	clear(rest)
+	*s = sensorNumbers{rest: rest}
+}
+
 // hintOf tells most of a device's sensors apart.
 func hintOf(name string) uint {
 	if name == "" {
 		return 0
 	}
-	return uint(len(name))*29 + uint(name[0])*11 + uint(name[len(name)/2])*23 + uint(name[len(name)-1])*3
+	return uint(len(name))*29 + uint(name[0])*11 + uint(name[len(name)/2])*23 + uint(name[max(len(name)-2, 0)])*30 + uint(name[len(name)-1])*3
 }
 
 // EncodeReadings appends an Append command to dst. The readings must not be empty,

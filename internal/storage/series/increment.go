@@ -90,7 +90,6 @@ type increment struct {
 	// A slot starts before the first, which stands for any stamp that no reader is below.
 	stamps, ranks []int64
 
-	marks  log
 	times  []int64
 	values []float64
 	// starts[s] is where slot s's readings are in times, values and ranks.
@@ -170,34 +169,43 @@ func (x *increment) gatherStamps(s Snapshot, earlier Progress, oldest topology.S
 	x.stamps, x.ranks = x.stamps[:0], resize(x.ranks, len(x.times))
 	clear(x.ranks)
 	// A slot's marks come in the order of its readings.
-	next, rank := x.starts, [slots]int{}
-	for _, fold := range after(s.marks, oldest) {
-		x.marks.cut(0)
-		for m := range fold.all() {
-			x.marks.add(m.slot, point{time: m.time}, m.stamp)
-		}
-		x.rankStamps(&x.marks, earlier, oldest, &next, &rank)
-		p.step(len(x.marks.slots))
+	r := ranker{increment: x, next: x.starts}
+	for slot := range r.known {
+		r.known[slot] = earlier.of(Slot(slot))
 	}
-	x.rankStamps(s.entries(), earlier, oldest, &next, &rank)
+	for _, fold := range after(s.marks, oldest) {
+		for m := range fold.all() {
+			if m.stamp > oldest {
+				r.add(m)
+			}
+		}
+		p.step(len(fold.encoded) / usualMarkBytes)
+	}
+	for i := s.log.through(oldest, s.filled); i < s.filled; i++ {
+		r.add(mark{s.log.stamp(i), s.log.slots[i], s.log.time(i)})
+	}
 }
 
-// rankStamps takes each slot on from a position in times, and from the rank of its last stamp.
-func (x *increment) rankStamps(l *log, earlier Progress, oldest topology.Stamp, next *[slots + 1]int, rank *[slots]int) {
-	times, ranks, stamps := x.times, x.ranks, x.stamps
-	for i := l.through(oldest, len(l.slots)); i < len(l.slots); i++ {
-		slot, time, stamp := l.slots[i]%slots, l.time(i), l.stamp(i)
-		if time <= earlier.of(slot) {
-			continue
-		}
-		if n := len(stamps); n == 0 || stamps[n-1] != int64(stamp) {
-			stamps = append(stamps, int64(stamp))
-		}
-		at := next[slot]
-		for times[at] < time {
-			at++
-		}
-		ranks[at], rank[slot], next[slot] = int64(len(stamps)-rank[slot]), len(stamps), at
+// ranker gives an increment the stamps of its readings, which are those after each slot's known time.
+type ranker struct {
+	*increment
+	known [slots]int64
+	// Each slot goes on from a position in times, and from the rank of its last stamp.
+	next [slots + 1]int
+	rank [slots]int
+}
+
+func (r *ranker) add(m mark) {
+	slot := m.slot % slots
+	if m.time <= r.known[slot] {
+		return
 	}
-	x.stamps = stamps
+	if n := len(r.stamps); n == 0 || r.stamps[n-1] != int64(m.stamp) {
+		r.stamps = append(r.stamps, int64(m.stamp))
+	}
+	at := r.next[slot]
+	for r.times[at] < m.time {
+		at++
+	}
+	r.ranks[at], r.rank[slot], r.next[slot] = int64(len(r.stamps)-r.rank[slot]), len(r.stamps), at
 }

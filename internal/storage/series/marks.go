@@ -20,6 +20,8 @@ type marks struct {
 // isShort reports whether each tile has a copy of its own, which spares the collector an object.
 func (m marks) isShort() bool { return len(m.encoded) <= 256 }
 
+const usualMarkBytes = 5
+
 type mark struct {
 	stamp topology.Stamp
 	slot  Slot
