@@ -18,7 +18,7 @@ func (r *Reader) lasts(wanted []Slot, window scan.Window) (*[slots]point, error)
 		r.log.prefetchPoints(max(end-slots, 0), end)
 		for i := end - 1; i >= 0 && lacking > 0; i-- {
 			if slot := r.log.slots[i] % slots; sought[slot] && r.log.time(i) <= window.To {
-				found[slot], sought[slot] = r.log.point(i), false
+				found[slot], sought[slot] = point{r.log.time(i), r.log.value(i)}, false
 				lacking--
 			}
 		}
