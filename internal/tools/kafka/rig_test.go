@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"strings"
 	"sync"
@@ -107,9 +108,13 @@ func (r *rig) expect(query string, want ...string) {
 }
 
 func (r *rig) await(done func() bool) {
-	for !done() {
-		time.Sleep(10 * time.Millisecond)
-	}
+	r.t.Helper()
+	r.cluster.Eventually(func(context.Context) error {
+		if !done() {
+			return fmt.Errorf("%d records are committed", r.committed())
+		}
+		return nil
+	})
 }
 
 // committed returns the sum of the group's offsets.
