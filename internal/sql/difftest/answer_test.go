@@ -204,6 +204,15 @@ func askAll(t testing.TB, url string, queries []query) []answer {
 		})
 	}
 	must(t, group.Wait())
+	// The others may have overloaded a small machine. A query that is refused when it runs alone keeps that as its answer.
+	for i, a := range answers {
+		if slices.Contains(a.lines, "ERROR "+pgerrcode.InsufficientResources) {
+			t.Logf("%s is asked alone, after: %s", queries[i].origin, a.message)
+			var err error
+			answers[i], err = ask(t.Context(), connect(t, url), queries[i])
+			must(t, err)
+		}
+	}
 	return answers
 }
 
