@@ -149,6 +149,7 @@ func (c *Clock) lock() {
 
 // unlock first does whatever has become due, and then sends messages and runs finished callbacks.
 func (c *Clock) unlock() {
+	c.answerHeld()
 	deadline := min(c.tendSurveys(), c.tendReader(), c.tendKeeper())
 	// A wake-up that has become needless is put off only when it is near, so that a round sets the timer once.
 	if deadline < c.wakeAt || deadline > c.wakeAt && c.wakeAt-c.now < 2*promptGrace {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 func TestASlowChangeOfKeepersIsNoLostMajority(t *testing.T) {
@@ -30,4 +31,25 @@ func TestASlowChangeOfKeepersIsNoLostMajority(t *testing.T) {
 	expect("while the new keepers sync", sqlstate.Overloaded)
 	w.run(time.Second)
 	w.mustRead(5)
+}
+
+func TestReadsGoOnAsSoonAsNewKeepersHaveSaved(t *testing.T) {
+	const commit, sync = 40 * time.Millisecond, 20 * time.Millisecond
+	w := newWorld(t, 2, 7, 1, 2, 3)
+	w.readSteadily(100 * time.Millisecond)
+	for _, n := range w.nodes {
+		n.syncTime = sync
+	}
+	var stopped time.Duration
+	began, leader := w.now, w.node(1).clock
+	leader.SealFunc(w.set, func(handoff Handoff, _ error) {
+		w.after(commit, func() {
+			stopped = w.now + sync - began
+			leader.Adopt(w.set.Next(handoff, []topology.NodeID{1, 2, 4}))
+			leader.Spread(w.set)
+		})
+	})
+	if slowest := w.readSteadily(300 * time.Millisecond); slowest > stopped+2*Tick {
+		t.Errorf("the clock stood still for %v, and a read took %v", stopped, slowest)
+	}
 }

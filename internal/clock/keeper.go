@@ -2,6 +2,7 @@ package clock
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"shoal/internal/system/life"
@@ -67,10 +68,17 @@ type keeper struct {
 	judged, stopped         bool
 	// Until handoverUntil, the keepers are being replaced.
 	handoverUntil time.Duration
+	// held has the last question of each reader that has been told so.
+	held []heldQuestion
 	// The counter is base at baseAt. Before then the keeper is waiting for the rest
 	// of the cluster to get there, since a jump would use up every range's lead.
 	base   topology.Stamp
 	baseAt time.Duration
+}
+
+type heldQuestion struct {
+	from topology.NodeID
+	ask  message
 }
 
 func (k *keeper) restart(saved record, now time.Duration) {
@@ -155,6 +163,20 @@ func (c *Clock) answerReader(from topology.NodeID, ask message) {
 		})
 	} else if k := &c.keeper; c.now < k.handoverUntil && k.judged && !k.stopped && !k.wanted.forgetful && !c.suspect() {
 		c.send(from, message{kind: keeperBusy, question: ask.question})
+		k.held = append(slices.DeleteFunc(k.held, func(q heldQuestion) bool { return q.from == from }), heldQuestion{from, ask})
+	}
+}
+
+// answerHeld takes up those questions again once it has news for them, as if they had been slow to arrive. Their readers have backed off by then.
+func (c *Clock) answerHeld() {
+	k := &c.keeper
+	if len(k.held) == 0 || k.held[0].ask.set.Epoch == c.set.Epoch && !c.answering() {
+		return
+	}
+	held := k.held
+	k.held = nil
+	for _, q := range held {
+		c.answerReader(q.from, q.ask)
 	}
 }
 
