@@ -75,9 +75,10 @@ func (h *Host) noteDozing(f *feed, c *child, m *message) {
 	if length > 0 && f.head.Ahead && h.wake(f, length) {
 		h.report(f, false)
 	}
+	// One that waits for a stamp has a use only for what closes that. Any other may wake for a mark, or for a subscriber that is ahead of it.
+	behind, unmet := m.index < f.head.Index, topology.Stamp(m.number) < c.awaited
 	fresh := f.head.Ahead && (f.readReplica == nil || !f.readReplica.isWaking())
-	awaits := c.mayDoze && m.index < f.head.Index && topology.Stamp(m.number) < c.awaited && c.awaited <= f.head.Closed
-	if awaits || dozed && length > 0 && fresh {
+	if c.mayDoze && behind && unmet && c.awaited <= f.head.Closed || dozed && length > 0 && (fresh || behind && !unmet) {
 		// This takes along the entries that are queued for it.
 		h.send(c.node, f.closedMessage())
 	}

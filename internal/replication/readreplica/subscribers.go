@@ -57,6 +57,9 @@ func (h *Host) subscribe(f *feed, m *message) {
 	f.removeChild(m.from)
 	f.waiting = slices.DeleteFunc(f.waiting, func(other *message) bool { return other.from == m.from })
 	switch {
+	case m.urgent && m.hops == 0 && m.index != 0 && m.demand.Stamp == 0 && f.readReplica != nil && !f.isNearVoter() && !f.improvesOn(m):
+		// Its readers would wait for this copy to get ahead, and it has others to ask.
+		h.send(m.from, message{kind: kindGone, rangeID: f.id})
 	case !f.started(), m.index != 0 && m.demand.Stamp == 0 && !f.improvesOn(m):
 		if f.waiting = append(f.waiting, m); f.started() && h.wake(f, nudgeFor) {
 			h.report(f, false)
@@ -164,11 +167,14 @@ func (f *feed) improvesOn(m *message) bool {
 		return true
 	case replica.MayBeRecoveredBetween(f.head.Term, m.term):
 		return false
-	case (f.readReplica == nil || m.urgent && f.depth() == 1 && f.readReplica.feeder != 0) && m.demand.Stamp == 0:
+	case (f.readReplica == nil || m.urgent && f.isNearVoter()) && m.demand.Stamp == 0:
 		return f.head.Index >= m.index
 	}
 	return f.isAheadOf(m) && f.head.Closed >= m.demand.Stamp
 }
+
+// isNearVoter reports whether the feed is a copy's that a replica feeds.
+func (f *feed) isNearVoter() bool { return f.depth() == 1 && f.readReplica.feeder != 0 }
 
 // redirect sends a subscriber on if this node has read replicas enough, and reports whether it did.
 // A leader leaves snapshots to the other voters, since every copy is late if it is. A voter that lacks

@@ -1,0 +1,34 @@
+# What it costs to feed servers
+
+## The problem
+
+On [492 one-core machines](where-the-time-goes.md), each voter sent every entry and mark to 17 to 24 servers: 1,170 messages a second, which kept it 68% busy where 70% is full. A full voter closed no stamps.
+Its servers then dropped their copies, read the voters and loaded from them again, and never recovered. The model that had recommended "no tree" priced a message at a third of what it cost there.
+
+## Options
+
+A simulation of 50 nodes with the real code, round trips of 2.3 ms and pauses as in [the clock's model](timetables.md#the-method), gave the figures. It has one cell of nine ranges, twelve servers, and no cost for packets. Times are in ms, over four seeds.
+
+| Option | Result |
+| --- | --- |
+| Before | A server got 78 to 91 frames a second from a cell, whether or not it had readers. Each read of a range that closes on demand sent its mark to all servers |
+| **Copies that are seldom read doze**, and a query wakes them while its stamp is read | 35 to 38 frames at six reads a second, and under ten with none. The median did not change. With two voters that lose a fifth of their time, the p99 of cold reads went from 34 to 50, to 34 to 85 |
+| **A fixed tree: a voter feeds five, and those the rest** | The hot range's median rose by 1, and that of cold ranges that close on demand from 13 to 15. Dozing alone would have left the hot cell's voters full |
+| **A server asks for the stamp that it expects**, where the range closes on demand | That median fell from 15 to 11, and the reads that waited by three quarters |
+| A tree only for hot ranges | Reasoned. A jump would begin with 24 searches, and a voter would still get 24 servers' reports, and send 24 snapshots |
+| One frame in each beat | Reasoned. It saves a third, and commits that miss it lengthen the lead |
+
+## What fed the collapse
+
+| Seen in the logs | Cause | Change |
+| --- | --- | --- |
+| "No voter has the range", from the hot line's first split | A late copy asked the other voters, which had yet to apply the split, and gave up though it had a feeder | Only a copy with no feeder gives up |
+| 5,607 times "the feeder declined" | One voter that lacked the entries was enough | The others are asked first |
+| "No feeder has newer entries" | A range that was stuck for 15 s lost all its copies | A standing copy that has a feeder stays |
+| Voters took every late server as a child | Their limit was 40 | It is eight |
+| A cell with no majority | It also held the meta range | Above 128 nodes, data keeps off those machines |
+
+## Wrong guesses
+
+- That cold ranges close ahead. A leader of three cold lines has too few reads, so many close on demand.
+- That a woken copy should be sent its queued entries at once. If the mark that it waits for is yet to come, that is a needless packet.

@@ -1,0 +1,50 @@
+# One pause for a read of the clock
+
+## The problem
+
+On 492 one-core machines the clock was 24 ms of a query's 26, and on 45 it was the largest wait of 58% of the slow statements. A server paused up to 12 ms between its rounds, and its relay up to 8.
+From about 140 servers there was a third level, with a pause of its own. Three of five keepers were asked, so a stall of any of them cost a hedge. Times below are in ms.
+
+## The method
+
+`go test ./internal/clock -run - -bench Crowds` runs the real code on modelled machines: 115 µs for a packet at each end, about 2.2 for a round trip, and hosts that take 3% in pauses of about 1, or for 15% of the machines 20 to 60% in pauses of about 3.
+With the old code it gave a server 90 rounds a second, as the real machines had. Each cell is the p50 and p99 of a read on a calm host. The rows build on each other, and are means of three seeds but for the last two.
+
+| Design | 90 one-core machines | 1,000 | 72 four-core |
+| --- | --- | --- | --- |
+| Before | 15.4, 30 | 23.1, 44 | 6.7, 18 |
+| A relay's rounds leave at a fixed period, to all keepers. A server asks just in time for the next of four. One level | 10.9, 22 | 15.4, 37 | 7.5, 14 |
+| Relays agree on the period, and take turns in it by the golden ratio | 9.1, 20 | 11.3, 28 | 7.8, 15 |
+| A server that seldom reads asks at once, and lets the question wait at the relay | 9.0, 20 | 10.7, 27 | 7.8, 15 |
+| The same, in one seed, with 24 relays in place of 21 | 8.8, 18 | 10.2, 26 | 7.7, 14 |
+| **At most 1,000 rounds a second for a keeper**, since 1,100 kept real ones half busy | 9.0, 20 | 12.0, 31 | 7.8, 15 |
+
+Four-core machines lose a millisecond in the median, for about half the messages. On 90 machines messages rose by nearly half before the last row.
+
+| Varied by itself | Result |
+| --- | --- |
+| Only the quickest three keepers are asked | The p99 rose by 5 to 8 |
+| Two relays for each server, or three | Two cost 2 in the p99, and three up to 2 |
+| A margin of 8, 12, 15 or 25% of a trip | Within noise |
+| A server asks for a write's stamp half a trip before it is due | A commit wait is 1.5 to 2 shorter |
+| 18, 21 or 30 relays for 1,000 machines | 11.1, 11.3 and 12.1, with the busiest relay at 50, 40 and 27% |
+
+## Not built
+
+| Idea | Why |
+| --- | --- |
+| All servers and relays share one rhythm | Reasoned. Twelve relays would queue for 2.8 at each keeper, and a late question would wait a whole period |
+| Always ask two relays | Reasoned. It doubles the relays, so it doubles the period |
+| A post's server reads the clock for it | Reasoned. The read must still come before the write, so it saves one round trip of about twelve, and moves the check of credentials |
+| Replace each slow keeper | A change stops the clock, and a fifth of real machines were slow at some time. Two are replaced together |
+
+## A change of keepers
+
+Cutting off a keeper of six local nodes had given seconds of 28 to 42, where 0.5.0 had 9 to 13. Twelve such cuts, at a tenth of `veltra`, gave 29 to 37 where the keeper also led the hot range, and mostly 10 to 23 otherwise. The earlier runs did not record who led, and 0.5.0 was not run again.
+One cause was found by reading. Readers back off while the keepers are sealed, and so noticed the new ones late: a stop of 85 made a read take 131. Keepers now keep each reader's last question, and answer it as soon as they can.
+
+## Wrong guesses
+
+- That relays could each choose a period from their own round trips. Their departures then drifted into clumps, which cost 4 at 1,000 machines.
+- That a mean of each relay's trips would do. After one outage it kept sound relays out for many seconds, so it now falls at once.
+- That a late round could go to all four relays. At the start, that alone kept them full.
