@@ -47,6 +47,15 @@ The 5.2 million readings became 657,000 frozen ones.
 I took key ranges for exact. They were a hint: below 128 rows a range, the scan passed on a whole piece and left the rest to the filter. The first test showed other plants' rows.
 A grant does not widen such a table, just as it does not for devices.
 
+At first the key alone decided. A tester then upgraded a cluster of 0.5.0 with `wages (plant, person)`, which a limited user had been refused. After finalizing, that user read and updated it.
+
+| Who gets such a table | Verdict |
+| --- | --- |
+| Everyone, by its key | An upgrade, a restore or a renamed column opens it, and nothing closes it |
+| Those with a grant | `GRANT SELECT` would allow writes, and would show all plants once the column is renamed |
+| Everyone, if the table is newer than the upgrade | A restored table is new too |
+| **Everyone, once an admin sets `by_plant`** | Chosen. The refusal's hint names it |
+
 ## The as-of join
 
 All the shifts went to the replicas, and each reading tested them all. Now conditions that hold for every outer row are applied before the rows are sent. The rows are grouped by the columns that are equated,

@@ -154,11 +154,11 @@ func durationOf(i types.Duration) time.Duration {
 
 // feedPlants returns those that a call reads, given its argument.
 func (x *execution) feedPlants(table *catalog.Table, plant types.Value) (catalog.Plants, error) {
-	switch isShared := !table.StartsWithPlant(); {
+	switch isShared := !table.IsByPlant(); {
 	case isShared && plant.IsNull():
 		return nil, nil
 	case isShared:
-		return nil, sqlstate.Errorf(pgerrcode.InvalidParameterValue, "the key of %q does not start with a plant, so its changes cannot be read by plant", table.Name)
+		return nil, sqlstate.Errorf(pgerrcode.InvalidParameterValue, "%q is a small table that is not by_plant, so its changes cannot be read by plant", table.Name)
 	case plant.IsNull():
 		return x.plants, nil
 	}

@@ -218,7 +218,7 @@ func TestAFeedObeysPlantsAndGrants(t *testing.T) {
 func TestTheFeedOfASmallTableThatStartsWithThePlantObeysPlants(t *testing.T) {
 	c := sqltest.New(t)
 	s := c.Session(t)
-	s.Must(`CREATE TABLE shifts (plant text, id int, PRIMARY KEY (plant, id)) WITH (changes = '1h'); INSERT INTO shifts VALUES ('p1', 1), ('p2', 2), ('p3', 3);
+	s.Must(`CREATE TABLE shifts (plant text, id int, PRIMARY KEY (plant, id)) WITH (changes = '1h', by_plant); INSERT INTO shifts VALUES ('p1', 1), ('p2', 2), ('p3', 3);
 		CREATE USER ann PASSWORD 'a long password' IN ROLE read; SELECT shoal.limit_to_plants('ann', '{p2,p3}')`)
 	own, one := follow(t, c.SessionOf(t, "ann"), "shifts", ""), follow(t, s, "shifts", ", plant => 'p1'")
 	for _, change := range []string{"UPDATE shifts SET id = id + 10", "UPDATE shifts SET plant = CASE plant WHEN 'p1' THEN 'p2' ELSE 'p1' END", "DELETE FROM shifts WHERE plant = 'p1'"} {
@@ -476,7 +476,7 @@ func TestWhatAFeedCannotDoIsRefusedByName(t *testing.T) {
 		"SELECT * FROM shoal.changes('orders', after => '17')":                                           "not a position",
 		"SELECT * FROM shoal.changes('orders', after => '7" + at[2:] + ")":                               "later than",
 		"SELECT * FROM shoal.changes('small', after => " + at + ")":                                      "not of the present feed",
-		"SELECT * FROM shoal.changes('small', plant => 'p1')":                                            "does not start with a plant",
+		"SELECT * FROM shoal.changes('small', plant => 'p1')":                                            "not by_plant",
 		"SELECT * FROM shoal.changes('orders', wait => '-1s')":                                           "negative",
 		"SELECT * FROM shoal.changes('orders', follow => true)":                                          "outside COPY",
 		"SELECT * FROM shoal.changes('orders') a, shoal.changes('orders') b":                             "second call",

@@ -101,7 +101,7 @@ func (r rights) allow(user string, needed catalog.Role) error {
 		return sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this needs the role %s, and %q has the role %s", needed, user, role)
 	case needed.Has(catalog.EveryPlant) && r.plants != nil:
 		err := sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this concerns every plant, and %q is limited to some", user)
-		err.Hint = "Such a user cannot truncate, change a table whose key does not start with a plant, or read the views of shoal that name plants."
+		err.Hint = "Such a user cannot truncate, change a small table that is not by_plant, or read the views of shoal that name plants."
 		return err
 	}
 	return nil
@@ -110,12 +110,15 @@ func (r rights) allow(user string, needed catalog.Role) error {
 func (r rights) allowReads(reads []catalog.SmallRead) error {
 	for i := 0; i < len(reads) && r.plants != nil; i++ {
 		if read := reads[i]; !r.in.Grants(read, r.who) {
-			why, shown := "its key does not start with a plant", "all its rows"
+			why, shown := "its rows are not kept by plant", "all its rows"
 			if read.Table.Kind != catalog.GlobalTable {
 				why, shown = "it is refreshed from every plant", "its rows of their plants"
 			}
 			err := sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied for table %s: %s, and %q is limited to some plants", read.Table.Name, why, r.who.Name)
 			err.Hint = fmt.Sprintf("GRANT SELECT ON %s TO %s would show them %s.", pgcatalog.QuoteIdentifier(read.Table.Name), pgcatalog.QuoteIdentifier(r.who.Name), shown)
+			if read.Table.Kind == catalog.GlobalTable && read.Table.HasPlantKey() {
+				err.Hint += fmt.Sprintf(" ALTER TABLE %s SET (by_plant) would give them only those of their plants.", pgcatalog.QuoteIdentifier(read.Table.Name))
+			}
 			return err
 		}
 	}
@@ -144,8 +147,9 @@ func (s *Session) confirmCommit(ctx context.Context) error {
 		switch table := cmp.Or(t.Catalog, t.named).TableByID(m.Table); {
 		case table != nil && table.IsEntries:
 			return false
-		case table != nil && m.Device == keys.Global && table.StartsWithPlant():
-			return !slices.ContainsFunc(plants, func(plant string) bool {
+		case table != nil && m.Device == keys.Global && table.IsByPlant():
+			now := s.newestCatalog().TableByID(m.Table)
+			return now != nil && !now.IsByPlant() || !slices.ContainsFunc(plants, func(plant string) bool {
 				return strings.HasPrefix(m.RowKey, string(types.AppendKey(nil, types.NewText(plant))))
 			})
 		}

@@ -146,7 +146,7 @@ func (b *binder) finishFeed() {
 			return r.InNode(n)
 		}
 		stored := f.scans[last.Columns[0].ID]
-		if f.Table.StartsWithPlant() {
+		if f.Table.IsByPlant() {
 			own := b.coerce(nowhere, stored.Output()[f.Table.PrimaryKey[0]], types.Text, builtin.Explicit)
 			stored = &plan.Filter{Input: stored, Where: &plan.Or{Args: []plan.Expr{&plan.IsNull{Arg: plant}, &plan.Compare{Op: plan.Equal, Left: own, Right: plant}}}}
 		}

@@ -177,7 +177,7 @@ func (b *binder) virtual(schema, name string, definitions []catalog.Column) rela
 
 func (b *binder) scan(table *catalog.Table) relation {
 	b.require(b.catalog.RoleFor(catalog.Select, table), NeedsData)
-	if b.catalog != nil && b.catalog.IsShared(table) {
+	if table.Kind == catalog.GlobalTable && b.catalog != nil {
 		through := plan.Map(b.views, func(name string) *catalog.View { return b.catalog.Views[name] })
 		b.statement.SmallReads = append(b.statement.SmallReads, catalog.SmallRead{Table: table, Through: through})
 	}

@@ -164,7 +164,9 @@ func (e *editor) changeKey(table *catalog.Table, names []string) error {
 		return err
 	}
 	if d.hasDeviceKey() {
-		table.Kind = catalog.RowTable
+		table.Kind, table.ByPlant = catalog.RowTable, false
+	} else if err := checkPlantKey(table); err != nil {
+		return err
 	}
 	// A view may group by the key alone.
 	for _, view := range e.viewsOf(table.Name) {
@@ -180,7 +182,7 @@ func checkStoredAlike(table *catalog.Table) error {
 	if d := (&draft{Table: table, key: table.ColumnNames(table.PrimaryKey)}); d.hasDeviceKey() == (table.Kind == catalog.GlobalTable) {
 		return sqlstate.NotSupported("changing whether a primary key starts with plant, line, device, which decides where its rows are stored,")
 	}
-	return nil
+	return checkPlantKey(table)
 }
 
 // alterSequence takes only the AS that follows a change of its column's type, since a sequence always has that.

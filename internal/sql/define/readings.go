@@ -100,6 +100,8 @@ func (e *editor) setOption(table *catalog.Table, option *pg.DefElem, reset bool)
 	switch {
 	case option.Defname == changesOption && option.Defnamespace == "":
 		return e.setChanges(table, option, reset)
+	case option.Defname == byPlantOption && option.Defnamespace == "":
+		return e.setByPlant(table, option, reset)
 	case option.Defname == appendOnlyOption:
 		return sqlstate.NotSupported("changing %s", appendOnlyOption)
 	case !slices.Contains([]string{retentionOption, backfillOption, qualityOption, lateOption, archiveOption, reorderOption}, option.Defname) || option.Defnamespace != "":

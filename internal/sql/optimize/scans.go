@@ -6,7 +6,6 @@ import (
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
-	"shoal/internal/values/version"
 )
 
 // chooseScan replaces scans with those that storage has, and hands them the conditions
@@ -52,7 +51,7 @@ func (o *optimizer) storedScan(n *plan.Scan) plan.Node {
 	scan.Key = table.PrimaryKey
 	if table.Kind != catalog.GlobalTable {
 		scan.Key = scan.Key[catalog.DeviceKeyLength:]
-	} else if table.StartsWithPlant() && o.cluster >= version.V7 {
+	} else if table.IsByPlant() {
 		scan.Plants = plan.SessionPlants{}
 	}
 	for position, c := range n.Columns {

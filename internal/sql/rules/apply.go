@@ -188,7 +188,7 @@ func (k *Keeper) Holders(table *catalog.Table, index *catalog.Index, rows [][]ty
 
 // sees reports whether the row of an entry is of one of the transaction's plants.
 func (k *Keeper) sees(table *catalog.Table, entry []types.Value) bool {
-	return !table.StartsWithPlant() || k.Env.Plants.Allows(entry[table.DigestColumn()+1].Text())
+	return !table.IsByPlant() || k.Env.Plants.Allows(entry[table.DigestColumn()+1].Text())
 }
 
 func violation(code sqlstate.Code, table *catalog.Table, constraint, format string, args ...any) *sqlstate.Error {

@@ -128,7 +128,7 @@ func (k *Keeper) act(b batch, reference *catalog.Reference) (batch, error) {
 		if action == catalog.Restrict {
 			return k.errReferred(l, parent.Old)
 		}
-		if k.Env.Plants != nil && (!l.child.StartsWithPlant() || !k.Env.Plants.Allows(child[l.child.PrimaryKey[0]].Text())) {
+		if k.Env.Plants != nil && (!l.child.IsByPlant() || !k.Env.Plants.Allows(child[l.child.PrimaryKey[0]].Text())) {
 			return sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: foreign key %q would change rows of %q that these credentials may not", l.Name, l.child.Name)
 		}
 		c := Change{Old: slices.Clone(child)}

@@ -197,7 +197,7 @@ func (k *Keeper) Resolve(n *Narrowed, env *exec.Env) (_ *exec.Query, lines []str
 		}
 		arrays = arrays[len(p.arrays):]
 		found = slices.DeleteFunc(found, func(entry []types.Value) bool {
-			return p.table.StartsWithPlant() && !env.Plants.Allows(entry[p.table.DigestColumn()+1].Text())
+			return p.table.IsByPlant() && !env.Plants.Allows(entry[p.table.DigestColumn()+1].Text())
 		})
 		params = append(params, candidates(plan.Map(found, p.table.KeyOfEntry), p.table.PrimaryKey)...)
 		lines = append(lines, fmt.Sprintf("Look up keys of %s in the index %s  (rows=%d)", p.table.Name, p.index.Name, len(found)))

@@ -193,6 +193,9 @@ func listOptions(c *catalog.Catalog, table *catalog.Table, add func(kind, name, 
 	} else if table.HoldsText() && owner.QualityCodes != quality.Unstated {
 		add("setting", table.Name+".quality_codes", alter+" RESET (quality_codes)")
 	}
+	if table.ByPlant {
+		set("by_plant", "true")
+	}
 	if table.Feed.Period != 0 {
 		set("changes", literal(settings.FormatRetention(table.Feed.Period)))
 	}

@@ -123,6 +123,9 @@ type Table struct {
 	// ReorderWindow is how long a series table's readings wait at their leader for older ones. It is off by default, since every
 	// write then takes that much longer. Turn it on for senders whose requests overlap. See journal/reorder-window.md.
 	ReorderWindow time.Duration `json:",omitempty"`
+	// ByPlant gives those who are limited to plants their plants' rows of a small table that HasPlantKey. It is off by default,
+	// so that no upgrade, restore or renaming opens a table. Turn it on for shifts and the like. See journal/oee-that-lasts.md.
+	ByPlant bool `json:",omitempty"`
 	// QualityCodes says how the numeric statuses that are sent to a series table are read.
 	QualityCodes quality.Codes `json:",omitempty"`
 	Readers      Readers       `json:",omitempty"`

@@ -9,21 +9,16 @@ import (
 	"shoal/internal/values/version"
 )
 
-// Only a key that starts with the plant keeps plants apart. So someone who is limited to plants reads a table without one
+// Only a key that starts with the plant keeps plants apart. Someone who is limited to plants reads a table that is not kept so
 // only by a grant: on the table, or on a view through which they read it.
 
-// StartsWithPlant reports whether the first column of the primary key is the plant.
-func (t *Table) StartsWithPlant() bool {
-	if t.Kind != GlobalTable || len(t.PrimaryKey) == 0 || t.IsEntries {
-		return t.Kind != GlobalTable
-	}
+// IsByPlant reports whether each row belongs to the plant with which its key starts.
+func (t *Table) IsByPlant() bool { return t.Kind != GlobalTable || t.ByPlant && !t.IsEntries }
+
+// HasPlantKey reports whether the first column of the primary key is a text named plant.
+func (t *Table) HasPlantKey() bool {
 	first := &t.Columns[t.PrimaryKey[0]]
 	return first.Name == "plant" && (first.Type == types.Text || first.Type == types.Varchar)
-}
-
-// IsShared reports whether a table's rows belong to no plant. Below cluster version 7, those of no small table do.
-func (c *Catalog) IsShared(t *Table) bool {
-	return t.Kind == GlobalTable && (c.ClusterVersion < version.V7 || !t.StartsWithPlant())
 }
 
 // Grantee is a user, a token or, as the zero value, everyone. It does not stand for a later account of the same name.
@@ -100,7 +95,7 @@ func (c *Catalog) ReadersOf(name string) *Readers {
 	return nil
 }
 
-// SmallRead is a plan's use of a table that IsShared, through some views. They are as they were planned.
+// SmallRead is a plan's use of a small table, through some views. They are as they were planned.
 type SmallRead struct {
 	Table   *Table
 	Through []*View
@@ -112,10 +107,10 @@ func (c *Catalog) Grants(read SmallRead, who Grantee) bool {
 		return read.Table.wasOpenToAll()
 	}
 	if now := c.TableByID(read.Table.ID); now != nil {
-		if now.Readers.Has(who) {
+		if now.Readers.Has(who) || now.ByPlant && read.Table.ByPlant {
 			return true
 		}
-	} else if now := c.Tables[read.Table.Name]; now != nil && now.Readers.Has(who) && read.Table.Readers.Has(who) {
+	} else if now := c.Tables[read.Table.Name]; now != nil && (now.Readers.Has(who) && read.Table.Readers.Has(who) || now.ByPlant && read.Table.ByPlant) {
 		// TRUNCATE has given it a new id.
 		return true
 	}
@@ -147,7 +142,7 @@ func (c *Catalog) NeedsGrant(name string, who Grantee) bool {
 			continue
 		}
 		seen[queue[0]] = true
-		if table := c.Tables[queue[0]]; table != nil && c.IsShared(table) && !c.Grants(SmallRead{Table: table}, who) {
+		if table := c.Tables[queue[0]]; table != nil && table.Kind == GlobalTable && !c.Grants(SmallRead{Table: table}, who) {
 			return true
 		} else if view := c.Views[queue[0]]; view != nil && !view.Readers.Has(who) {
 			if view.IsRefreshed() {

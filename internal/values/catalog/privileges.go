@@ -22,7 +22,7 @@ func (c *Catalog) RoleFor(p Privilege, table *Table) Role {
 		return ReadRole
 	case !slices.Contains([]Privilege{Insert, Update, Delete, Truncate}, p), isSeries && (p == Delete || p == Truncate):
 		return AdminRole
-	case c.IsShared(table) || p == Truncate:
+	case !table.IsByPlant() || p == Truncate:
 		return WriteRole | EveryPlant
 	case p == Insert && (isSeries || c.Owner(table) != nil):
 		return IngestRole

@@ -27,7 +27,7 @@ func (t *Table) CheckRow(row []types.Value, plants Plants) error {
 	}
 	if key := t.PrimaryKey; t.Kind != GlobalTable {
 		return cmp.Or(plants.Check(row[key[0]].Text()), keys.CheckNames(row[key[0]].Text(), row[key[1]].Text(), row[key[2]].Text()))
-	} else if t.StartsWithPlant() {
+	} else if t.IsByPlant() {
 		return plants.Check(row[key[0]].Text())
 	}
 	return nil
