@@ -28,12 +28,10 @@ func summaryQuery(window scan.Window, buckets scan.Buckets, need scan.Need) segm
 func (l *wholeLine) HasTotals(window scan.Window, buckets scan.Buckets, need scan.Need) (bool, error) {
 	v, t := l.view, &l.view.totals
 	first, last := l.Layouts[0].Names, l.Layouts[len(l.Layouts)-1].Names
-	line := l.Groups[0].Line
-	// Short lines have too few devices to gain by totals.
-	if len(first) == 0 || len(last) == 0 || l.Groups[len(l.Groups)-1].Line.Prefix != line.Prefix {
+	if len(first) == 0 || len(last) == 0 {
 		return false, nil
 	}
-	span := keys.Span{Start: line.Device(first[0]), End: line.Device(last[len(last)-1]).Next()}
+	span := keys.Span{Start: l.Groups[0].Line.Device(first[0]), End: l.Groups[len(l.Groups)-1].Line.Device(last[len(last)-1]).Next()}
 	t.members, t.parts = t.members[:0], t.parts[:0]
 	for rest := span; !rest.Empty(); {
 		state, end := v.sealedFrom(rest.Start)

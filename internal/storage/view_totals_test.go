@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,10 @@ import (
 var denseDevices = func() (all []keys.Key) {
 	for device := range 20 {
 		all = append(all, keys.Device("p", "l3", fmt.Sprint("d", 100+15*device)))
+	}
+	// These lines are short, and are read together.
+	for device := range 15 {
+		all = append(all, keys.Device("p", fmt.Sprint("l4", device/5), fmt.Sprint("d", device)))
 	}
 	return all
 }()
@@ -136,7 +141,7 @@ func (w *world) verifyCharts(view *View) (byTotals int64) {
 			if err := w.verifyEachDevice(b, sensor, &view.pin, window, need|pick(w.random, []scan.Need{0, scan.NeedEnds})); err != nil {
 				return err
 			}
-			view.totals.members = view.totals.members[:0]
+			view.totals.members, view.unoffered = view.totals.members[:0], math.MaxInt
 			if err := w.verifyChart(b, sensor, &view.pin, scan.ClassRead{Window: window, Buckets: buckets, Need: need}); err != nil {
 				return err
 			}
@@ -189,7 +194,10 @@ func (w *world) verifyChart(b scan.Batch, sensor int, at *pin, read scan.ClassRe
 		return err
 	}
 	compare()
-	line := b.(scan.LineBatch).WholeLine(0)
+	line := b.(scan.LineBatch).ShortLines(6)
+	if line == nil {
+		line = b.(scan.LineBatch).WholeLine(0)
+	}
 	if line == nil {
 		return nil
 	}
