@@ -22,7 +22,8 @@ const (
 	// A bucket page spans bucketPageSteps or more.
 	bucketPageSteps, bucketPageCells = 4, 2048
 	// buildsPerRead keeps one read from paying for a whole index.
-	buildsPerRead = 2
+	// Bucket pages of readings that it would otherwise sum up from memory cost it little more, so it builds up to spareBuilds of those too.
+	buildsPerRead, spareBuilds = 2, 32
 	// A plain read visits every slot, which costs as much as going on through plainSteps.
 	plainSteps = 16 << stretchShift
 	// Times and widths beyond farthest are not indexed, so that their sums cannot overflow.
@@ -47,8 +48,8 @@ type coverer struct {
 	shift uint8
 	// builds is how many more times the read may build. While it is standing in for a page, or
 	// building one, it only uses others.
-	builds    int
-	borrowing bool
+	builds, spare int
+	borrowing     bool
 	// pagesRead counts the pages whose readings have been added.
 	pagesRead int
 	// seed stands for the column in hashes.
@@ -77,7 +78,7 @@ func (r *Reader) openIndex(wanted int, isCold bool) {
 	}
 	// A page must have every slot, and all that the tile has.
 	if !r.limited && len(t.archived) <= r.history.Slots() {
-		c.builds = buildsPerRead
+		c.builds, c.spare = buildsPerRead, spareBuilds
 	}
 }
 
@@ -129,9 +130,9 @@ func (r *Reader) coverBuckets(f *frame, window scan.Window) {
 	short, long := r.bucketPageLength(f, bucketPageSteps), r.bucketPageLength(f, 1<<stretchShift)
 	classes, phase := maphash.Bytes(hashSeed, f.classes.of[:]), floorMod(first, width)
 	for from := first; from < end; {
-		// Pages of the archive are longer: they last, and each takes a pass over all the slots.
+		// Old pages are longer: they last, and each takes a pass over all the slots.
 		start, length := from-floorMod(from-phase, long), long
-		if start+length > r.tile.blocks[0].First {
+		if start+length > max(r.tile.blocks[0].First, r.tile.newest-2*long) {
 			start, length = from-floorMod(from-phase, short), short
 		}
 		r.list(scan.Window{From: from, To: min(start+length-1, end-1, window.To)}, pageKey{scan.Window{From: start, To: start + length - 1}, width, classes})
@@ -366,7 +367,15 @@ func (r *Reader) findPage(f *frame, position int) {
 		need, p = need|p.cells.Keeps(), nil
 	}
 	if p == nil && c.open && !c.borrowing {
-		p = r.noteMiss(f, key, hash, need)
+		spared := c.spare > 0 && key.width > 0 && c.pieces[position].window == key.window && key.window.From >= r.tile.blocks[0].First
+		if spared {
+			c.builds++
+		}
+		if p = r.noteMiss(f, key, hash, need); spared && p != nil {
+			c.spare--
+		} else if spared {
+			c.builds--
+		}
 	}
 	found := &c.pieces[position]
 	if p == nil {
