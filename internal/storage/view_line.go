@@ -207,3 +207,6 @@ func (l *wholeLine) Open(position int) error {
 	v.point(target{l.Groups[position].Line, l.Layouts[position], l.table, l.sensor}, l.read.Column.Columns[position])
 	return v.task.Yield()
 }
+
+// Yield implements series.LineOpener.
+func (l *wholeLine) Yield() { yield(l.view.task) }

@@ -33,12 +33,13 @@ type binned struct {
 const coarseShift = 6
 
 // divide gives the bins their right length.
-func (t *tiers) divide() {
+func (t *tiers) divide(yield func()) {
 	const parts = 1 << coarseShift
 	t.shift -= coarseShift
 	var unsorted []binned
 	fine, shift := make([]bin, len(t.bins)*parts), (t.shift+8)&63
 	for i, coarse := range t.bins {
+		yield()
 		var ends [parts]int
 		unsorted = append(unsorted[:0], coarse.loose...)
 		for _, b := range unsorted {
@@ -57,9 +58,10 @@ func (t *tiers) divide() {
 }
 
 // pack compresses the loose readings.
-func (t *tiers) pack(r *Reader) {
+func (t *tiers) pack(r *Reader, yield func()) {
 	const enough = 4096
 	for rest := t.bins; len(rest) > 0; {
+		yield()
 		taken, count := 1, len(rest[0].loose)
 		for ; taken < len(rest) && count+len(rest[taken].loose) <= enough; taken++ {
 			count += len(rest[taken].loose)

@@ -90,6 +90,8 @@ func (c *LineClasses) equal(other *LineClasses) bool {
 // LineOpener points a reader at the column of one of a line's groups.
 type LineOpener interface {
 	Open(group int) error
+	// Yield lets other tasks run, as Open does.
+	Yield()
 }
 
 // Extent is scan.Line.Extent.

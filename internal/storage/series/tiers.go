@@ -127,19 +127,23 @@ func (t *tiers) flush(r *Reader) {
 	t.fresh = t.fresh[:0]
 }
 
-// sumUp follows the first readings, and makes the steps.
-func (t *tiers) sumUp(r *Reader) {
-	t.divide()
+// sumUp follows the first readings, and makes the steps. It calls yield every few thousand readings.
+func (t *tiers) sumUp(r *Reader, yield func()) {
+	t.divide(yield)
 	for width := int64(1) << t.shift; width < t.end-t.from; width <<= levelShift {
-		t.steps = append(t.steps, *t.newTier(r, scan.Buckets{Start: t.from, Width: width}))
+		t.steps = append(t.steps, *t.newTier(r, scan.Buckets{Start: t.from, Width: width}, yield))
 	}
-	t.pack(r)
+	t.pack(r, yield)
 }
 
-func (t *tiers) newTier(r *Reader, buckets scan.Buckets) *tier {
+func (t *tiers) newTier(r *Reader, buckets scan.Buckets, yield func()) *tier {
+	const bucketsPerYield = 16
 	s, count := &tier{Buckets: buckets}, (t.latest-buckets.Start)/buckets.Width+1
 	s.cells.Reset(int(count)*t.classCount, t.need)
 	for i := range count {
+		if i%bucketsPerYield == 0 {
+			yield()
+		}
 		start := buckets.Start + i*buckets.Width
 		t.cover(r, &s.cells, int(i)*t.classCount, scan.Window{From: max(start, t.from), To: start + buckets.Width - 1})
 	}
@@ -165,7 +169,7 @@ func (t *tiers) chartFor(r *Reader, buckets scan.Buckets) *tier {
 	if asked := &t.asked[hash>>32%uint64(len(t.asked))]; asked.Swap(hash) != hash || !asked.CompareAndSwap(hash, 0) {
 		return nil
 	}
-	chart := t.newTier(r, buckets)
+	chart := t.newTier(r, buckets, func() {})
 	place.Store(chart)
 	return chart
 }

@@ -93,7 +93,7 @@ func (r *Reader) buildTimeline(read *LineRead, classes *LineClasses, from int64,
 			return nil, nil
 		}
 	}
-	t.tiers.sumUp(r)
+	t.tiers.sumUp(r, read.Yield)
 	return t, nil
 }
 
