@@ -95,6 +95,7 @@ func newMixCommand() *cobra.Command {
 	flags.IntVar(&config.QPS, "qps", 600, "queries a second, over all nodes")
 	flags.BoolVar(&config.Starved, "starved", false, "the nodes lack CPU: judge answers, crashes and recovery, and only count missed deadlines")
 	flags.StringVar(&config.Lead, "lead", "", "shoal.lead, such as 0ms (default: it is left alone)")
+	flags.DurationVar(&config.NetDelay, "net-delay", 0, "added to every message between nodes, in whole milliseconds")
 	flags.DurationVar(&config.Retention, "retention", 15*time.Minute, "the retention of the table of the load expiry")
 	flags.StringVar(&config.BenchFlags, "bench", "--scale 0.025", "further `flags` of shoal bench, for the load bench")
 	flags.StringVar(&config.UpgradeTo, "upgrade-to", "", "the `program` of the next release, for the fault release")

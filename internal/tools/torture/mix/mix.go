@@ -43,6 +43,8 @@ type Config struct {
 	Starved bool
 	// Lead, if set, is the value of shoal.lead.
 	Lead string
+	// NetDelay is added to every message between nodes, in whole milliseconds.
+	NetDelay time.Duration
 	// Retention is that of the table of the load expiry, and BenchFlags are further flags for the load bench.
 	Retention  time.Duration
 	BenchFlags string
@@ -60,6 +62,8 @@ func Run(ctx context.Context, config Config) error {
 		return errors.Join(unknownFault, unknownLoad)
 	case config.QPS < 1:
 		return errors.New("a run needs at least one query a second")
+	case config.NetDelay < 0 || config.NetDelay%time.Millisecond != 0:
+		return errors.New("--net-delay must be whole milliseconds, such as 2ms")
 	case slices.Contains(kinds, "release") != (config.UpgradeTo != ""):
 		return errors.New("the fault release and --upgrade-to need each other")
 	}
@@ -75,7 +79,7 @@ func Run(ctx context.Context, config Config) error {
 	r.Retention, r.Starved, r.Works = config.Retention, config.Starved, map[string]*traffic.Work{}
 	r.Duration, r.BenchFlags, r.UpgradeTo = config.Duration, config.BenchFlags, config.UpgradeTo
 	fmt.Fprintf(config.Output, "seed %d, %d nodes, plants %s*, from %s\n", r.Seed, len(r.Nodes), r.Fleet, r.Began.UTC().Format("15:04:05.000"))
-	if err = prepare(ctx, r, kinds, work, config.Lead); err == nil {
+	if err = prepare(ctx, r, kinds, work, config); err == nil {
 		drive(ctx, r, kinds, config.Duration, config.QPS)
 		err = ctx.Err()
 	}
@@ -109,21 +113,26 @@ func open(ctx context.Context, config Config, breaks bool) (c *runner.Cluster, e
 	return runner.Start(ctx, config.New)
 }
 
-func prepare(ctx context.Context, r *traffic.Run, kinds, work []string, lead string) (err error) {
+func prepare(ctx context.Context, r *traffic.Run, kinds, work []string, config Config) (err error) {
 	if slices.Contains(kinds, "nobucket") || slices.Contains(kinds, "coldbucket") {
 		err = nemesis.StartBucket(ctx, r)
 	}
 	for _, name := range work {
 		r.Works[name] = loads.Workloads[name](r)
 	}
-	if err == nil && (r.Bucket != nil || slices.ContainsFunc(kinds, nemesis.CutsNetwork) || slices.ContainsFunc(kinds, nemesis.UsesFile)) {
+	if err == nil && (r.Bucket != nil || config.NetDelay > 0 || slices.ContainsFunc(kinds, nemesis.CutsNetwork) || slices.ContainsFunc(kinds, nemesis.UsesFile)) {
 		err = nemesis.Wire(ctx, r)
+	}
+	for _, n := range r.Nodes {
+		if err == nil && config.NetDelay > 0 {
+			_, err = n.Suffer(faults.Effect{NetDelayMillis: config.NetDelay.Milliseconds()})
+		}
 	}
 	if err == nil {
 		err = r.SetUp(ctx)
 	}
-	if err == nil && lead != "" {
-		_, err = r.SQL(ctx, "setup", r.Nodes[0], "ALTER SYSTEM SET shoal.lead = '%s'", lead)
+	if err == nil && config.Lead != "" {
+		_, err = r.SQL(ctx, "setup", r.Nodes[0], "ALTER SYSTEM SET shoal.lead = '%s'", config.Lead)
 	}
 	if err == nil {
 		err = r.SetUpWork(ctx)

@@ -27,8 +27,11 @@ var Workloads = map[string]func(*traffic.Run) *traffic.Work{
 	"undo": newUndo, "rollups": newRollups, "renames": newRenames, "copies": newCopies, "instants": newInstants, "ingest": newIngest, "cancels": newCancels,
 	"cursors": newCursors, "local": newLocal, "grants": newGrants, "unblocked": newUnblocked,
 	"additions": newAdditions, "unheld": newUnheld, "relayed": newRelayed, "erase": newErase, "mqtt": newMQTT, "cold": newCold,
-	"resends": newResends, "changes": newChanges, "rules": newRules, "moments": newMoments,
+	"resends": newResends, "changes": newChanges, "rules": newRules, "moments": newMoments, "tree": newTree,
 }
+
+// newTree sends nothing. It makes a run inconclusive unless some server has fed another.
+func newTree(*traffic.Run) *traffic.Work { return &traffic.Work{Needs: []string{traffic.FedByCopy}} }
 
 // newHot piles queries on one device or line, and moves on every 15 s. That brings read replicas.
 func newHot(r *traffic.Run) *traffic.Work {

@@ -33,12 +33,17 @@ func (m *nemesis) CountEvents(ctx context.Context) {
 
 var lastWords = regexp.MustCompile(`(?m)^(panic: |fatal error: |SIGSEGV|unexpected fault address|WARNING: DATA RACE|.*(a statement crashed|http: panic serving)).*(\n.*){0,12}`)
 
-// CheckLogs finds crashes that a fault has covered up, such as one in a drain or just before a kill.
+var deepCopy = regexp.MustCompile(`msg="follows a range".* depth=[2-9]`)
+
+// CheckLogs finds crashes that a fault has covered up, such as one in a drain or just before a kill. It also counts the copies that others fed.
 func CheckLogs(r *traffic.Run) {
 	for _, n := range r.Nodes {
 		path := r.Log(n.Node)
 		text, _ := os.ReadFile(path)
 		checkDigests(&r.History, filepath.Base(path), text)
+		for range deepCopy.FindAllIndex(text, -1) {
+			r.Count(traffic.FedByCopy)
+		}
 		if found := lastWords.Find(text); found != nil {
 			r.Violate("crash", "%s: %s", filepath.Base(path), bytes.ReplaceAll(found, []byte("\n"), []byte("\n    ")))
 		}

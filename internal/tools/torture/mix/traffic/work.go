@@ -33,6 +33,9 @@ type Work struct {
 	Needs  []string // counts that must not be zero
 }
 
+// FedByCopy is counted for each copy of a range that a node has loaded from another copy.
+const FedByCopy = "copy fed by a copy"
+
 // A Client is copies goroutines, which rest up to pause between steps.
 type Client struct {
 	Copies int
