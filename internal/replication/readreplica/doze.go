@@ -13,10 +13,12 @@ import (
 // entries in bulk, and no marks. A read wakes it for a moment, which takes no longer than getting the read's stamp.
 
 const (
-	// A read wakes a copy for nudgeFor. It asks again once under half of that is left.
-	nudgeFor = 16 * time.Millisecond
+	// A read wakes a copy for nudgeFor. It gets at least one mark, however long that takes.
+	nudgeFor = 4 * time.Millisecond
 	// One with steadyReads a second stays awake for steadyFor.
 	steadyReads, steadyFor = 20, 4 * reportInterval
+	// A copy that dozes reports only every dozingReportInterval.
+	dozingReportInterval = 4 * reportInterval
 	// What is queued for copies that doze leaves every dozeInterval, or once it is dozeBytes.
 	dozeInterval, dozeBytes = 3 * tickInterval, 32 << 10
 )
@@ -32,7 +34,7 @@ func (h *Host) Expect(key keys.Key, stamp topology.Stamp) {
 	h.config.Scheduler.Run(func() {
 		h.now = h.config.Scheduler.Now()
 		switch f := h.feed(id); {
-		case f == nil || !f.stands():
+		case f == nil || !f.stands() || f.head.Closed >= stamp:
 		case !f.head.Ahead:
 			h.addDemand(f, replica.Demand{Stamp: stamp})
 		case h.wake(f, nudgeFor):
@@ -68,6 +70,14 @@ func (h *Host) awakeFor(f *feed) time.Duration {
 	return max(c.awakeUntil-h.now, 0)
 }
 
+// reportPause returns the time between a copy's usual reports.
+func (h *Host) reportPause(f *feed) time.Duration {
+	if f.mayDoze() && h.now >= f.readReplica.awakeUntil && f.readReplica.reads.add(h.now, 0) < steadyReads {
+		return dozingReportInterval
+	}
+	return reportInterval
+}
+
 // noteDozing takes that part of a child's report.
 func (h *Host) noteDozing(f *feed, c *child, m *message) {
 	dozed, length := c.mayDoze && h.now >= c.awakeUntil, time.Duration(m.hops)*time.Millisecond
@@ -78,6 +88,7 @@ func (h *Host) noteDozing(f *feed, c *child, m *message) {
 	// One that waits for a stamp has a use only for what closes that. Any other may wake for a mark, or for a subscriber that is ahead of it.
 	behind, unmet := m.index < f.head.Index, topology.Stamp(m.number) < c.awaited
 	fresh := f.head.Ahead && (f.readReplica == nil || !f.readReplica.isWaking())
+	c.owesMark = c.owesMark || dozed && length > 0 && f.head.Ahead && !fresh
 	if c.mayDoze && behind && unmet && c.awaited <= f.head.Closed || dozed && length > 0 && (fresh || behind && !unmet) {
 		// This takes along the entries that are queued for it.
 		h.send(c.node, f.closedMessage())
@@ -89,5 +100,5 @@ func (c *readReplica) isWaking() bool { return c.entryAt < c.wokenAt }
 
 // dozes reports whether a child has no use yet for what raises its feed from before.
 func (c *child) dozes(now time.Duration, before topology.Stamp) bool {
-	return c.mayDoze && now >= c.awakeUntil && c.awaited <= before
+	return c.mayDoze && !c.owesMark && now >= c.awakeUntil && c.awaited <= before
 }

@@ -74,10 +74,10 @@ type child struct {
 	resends int
 	// stands means that it is a standing copy.
 	stands bool
-	// One that may doze wants marks until awakeUntil, and until they have closed awaited.
-	mayDoze    bool
-	awakeUntil time.Duration
-	awaited    topology.Stamp
+	// One that may doze wants marks until awakeUntil, and until they have closed awaited. owesMark means that it was woken before this feed had one.
+	mayDoze, owesMark bool
+	awakeUntil        time.Duration
+	awaited           topology.Stamp
 }
 
 func (f *feed) started() bool { return f.head.Range != nil }
@@ -124,6 +124,9 @@ func (h *Host) raiseClosed(f *feed, closed topology.Stamp, spare time.Duration) 
 		}
 	}
 	h.flushFor(f, before, spare)
+	for _, c := range f.children {
+		c.owesMark = false
+	}
 }
 
 // flushFor hurries what a feed has queued since it had closed before, if a reader may gain from that.
@@ -239,7 +242,7 @@ func (h *Host) handleReport(f *feed, c *child, m *message) {
 		h.flushSoon()
 	}
 	lost := m.flag
-	if h.now-c.heardAt >= reportInterval/2 {
+	if h.now-c.heardAt >= reportInterval/2 && (!c.mayDoze || h.now-c.heardAt > dozeInterval+tickInterval) {
 		lost, c.due, c.heardAt = lost || m.index < c.due, f.head.Index, h.now
 	}
 	switch closed := topology.Stamp(m.number); {

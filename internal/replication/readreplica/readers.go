@@ -125,7 +125,7 @@ func (h *Host) AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func(
 		f.readReplica.waiters = append(f.readReplica.waiters, waiter{stamp, h.now + waitTimeout, done})
 		h.counters.waits.Add(1)
 		demand := replica.Demand{Stamp: stamp}
-		if c := f.readReplica; f.head.Ahead && c.load == nil && (!f.mayDoze() || h.now < c.awakeUntil+nudgeFor && !c.isWaking()) {
+		if c := f.readReplica; f.head.Ahead && c.load == nil && (!f.mayDoze() || h.now < c.awakeUntil+lateAfter && !c.isWaking()) {
 			demand.Waits = 1
 		}
 		h.addDemand(f, demand)

@@ -80,7 +80,8 @@ func (h *Host) follow(described *topology.Range, why wish) *feed {
 		h.config.Store.Reset()
 	}
 	_, member := described.ReplicaOn(h.config.Node)
-	stands := h.keeps(described) && h.place.HasRoom()
+	// One that is being read costs a busy server less than asking the voters does.
+	stands := h.keeps(described) && (why.reads > 0 || h.place.HasRoom())
 	if h.stopped || member || h.feed(described.ID) != nil || h.isSplitting(described) || !h.hasRoom(stands) {
 		return nil
 	}
@@ -392,7 +393,7 @@ func (h *Host) tickSubscription(f *feed) {
 		return
 	}
 	// All of a node's copies report at once, so that they share frames.
-	if h.now.Truncate(reportInterval) > c.reportedAt {
+	if h.now.Truncate(h.reportPause(f)) > c.reportedAt {
 		h.report(f, false)
 	}
 	if c.depth == 1 && h.now >= c.standbyAt {

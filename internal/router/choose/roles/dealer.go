@@ -20,8 +20,8 @@ const (
 	DirectLimit = 16
 	// CrowdLimit is the number of nodes above which whatever all of them fall back on is buried, and stays so. They then keep to their servers and relays.
 	CrowdLimit = 128
-	// Every stepEvery, one range in followOneIn may begin to change shares.
-	stepEvery, followOneIn = 20 * time.Second, 24
+	// Every stepEvery, one range in followOneIn may begin to change shares. All its new servers must load it, which costs far more than feeding them from another cell.
+	stepEvery, followOneIn = 2 * time.Minute, 24
 )
 
 // Options are the operator's.
