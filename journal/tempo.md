@@ -68,3 +68,36 @@ The host withheld CPU in the first pair, in which the earlier build fell behind.
 
 **All three aims are missed.** A busy node's median query takes 1.6 ms longer, and its write p99 about 3.
 `control-room` and `andon` gave no wrong answer at a fifth, on a host too busy to compare their cores. The peak was not measured.
+
+## Idle cores buy time
+
+With Busy from 400 requests a second, a typical query took 4.3 ms where 0.5.0 took 2.6, on a machine that was two thirds idle.
+Tempos took turns of 1.8 s under all of `veltra`, on 32 quiet cores, nine times each. Turns of 0.2 s gave the second row and the last column.
+
+| Round, beat | Cores | Query p50, p99 | Write p50, p99 | Cores at a fifth |
+| --- | --- | --- | --- | --- |
+| 4, 8 (Busy) | 6.2 | 4.24, 8.8 | 14.7, 22.8 | 2.0 |
+| 4, 4 | 6.8 | 4.27, 8.8 | 13.7 | 2.2 |
+| **2, 8, with patient writes (Brisk)** | 7.1 | 2.59, 7.0 | 13.6, 20.9 | |
+| 2, 4 | 8.0 | 2.61, 7.9 | 11.1, 19.0 | 2.5 |
+| 2, 4, with a steadier margin | 7.7 | 2.59, 7.1 | 10.6, 17.5 | |
+
+Brisk was chosen while under 60% of the machine is in use. It takes nothing from the peak, and leaves no figure worse than 0.5.0's. `shoal.lead` of 100 ms keeps the first row, and under 12 ms gives beats of 4.
+Those beats are no default: they double a disk's syncs, and still miss 13 ms.
+
+The steadier margin gave one slow commit less weight, grew for readers only after two bad windows in a row, and let replies wait 1 ms for a ride in place of 2. With beats of 8 it gained nothing, so it was dropped. So was a least margin of 5 ms.
+
+A write p99 of 88 ms was not seen again. On crowded cores, Full gave 90 to 106, and one stall can double a margin that then takes seconds to shrink. The run that had it also had a second with a query p99 of 65, which fits the latter. That is not shown.
+
+### The worst second when a keeper is cut off
+
+It had been 28 to 42 ms, against 0.5.0's 9 to 13, and I blamed the longer rounds. Eight keepers were cut off in turn under each build, and the queries of over 15 ms were counted. A second's p99 shows them only once there are 200.
+
+| The keeper also | 0.5.0: slow queries; p99 | Busy | Brisk |
+| --- | --- | --- | --- |
+| Holds no voter of the hottest range | 137, 179; 11, 14 | 101 to 201; 10 to 15 | 131 to 149; 8 to 11 |
+| Holds one, or a part of a hot spot that spans ranges | 212, 296; 19, 20 | 168 to 291; 11 to 23 | 242; 19 |
+| Leads it | 439 to 618; 28 to 35. Once 2,010; 65 | | 414; 27. Also 1,258 and 2,498; 38 and 83 |
+
+So the builds are alike, and the figure depends on what else the victim does. About 110 of the slow queries are its own clients', which wait 30 ms before they go elsewhere.
+The worst cases followed other voters' cuts by 5 to 10 s. Those lasted only 1.5 s, and so counted as false alarms, which by the code turn off the hasty election for about ten seconds.

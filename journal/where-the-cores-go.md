@@ -36,9 +36,48 @@ No function but the system call has over 2.5%. `control-room` and `ragged` diffe
 
 | A request's milliseconds | Typical | Slowest 1% | Limit | It waits for |
 | --- | --- | --- | --- | --- |
-| A query | 4.05 | 10.2 | 0.5: a round trip and its own work | The next round 2.0, the generator 0.5, the keepers 0.6, the others of its batch 0.5. It computes for 0.1 |
-| The same, with rounds of 2 ms | 2.70 | 8.8 | | That takes 4.2 cores in place of 3.4 |
+| A query | 4.05 | 10.2 | 0.5: a round trip and its own work | The next round 2.0, the generator's timer 0.5, the keepers 0.3, the others of its batch 0.3. It computes for 0.1, and the rest is the client's |
+| The same, with rounds of 2 ms and beats of 4 | 2.70 | 8.8 | | That takes 4.2 cores in place of 3.4 |
 | A post | | 27.6 | 4: a read of the clock, a commit with two syncs, and a round | The last round before a beat, up to 8; the beat, 2; its stamp, 6 or 10 |
 
 So the machines are mostly waiting, for periods that were chosen to save CPU, and 38% of that CPU is still the price of rounds and beats.
 At the peak the slowest queries are those behind a collection: it marks for 80 ms every 1.7 s, queries get 40% less meanwhile, and the queue takes 250 ms to drain.
+
+## What was tried
+
+Variants took turns of 0.1 to 1.8 s, in random order within one cluster. That cancels a busy neighbour to about 1%, where turns of 3 s had left 4%.
+A is 0.35 or 0.4 of `veltra` on eight shared cores. B is all of it and C a fifth, on 32 quiet EPYC cores, where the unchanged program took 6.4 and 2.0 cores, and had a query p99 of 9.3 and 7.6 ms.
+All are in [one patch](attempts/cheaper-rounds.patch). **None was kept**: what saves over 3% also lengthens the tail.
+
+| Variant | CPU, %: A | B | C | Query p99, ms |
+| --- | --- | --- | --- | --- |
+| No Go timers for the line and for hedges, which is a bound | -0.6 | | | |
+| Another node's read is served on its link's goroutine | +1.1 | | | |
+| Entries are applied on Raft's goroutine | +0.4 | | | |
+| Those three; with twelve statements for each runner | ; -3.3 | -1.8 | | B: 8.8 |
+| One runner for each batch | 0 | +3.8 | | B: 9.4 |
+| The runtime's monitor gets 4 ms of slack, not 1. A blocked read of the disk would hold its thread that much longer | -2.4, -2.1 | +0.2 | -1.6 | B: 8.8 |
+| Two threads | -4.3 | -3.4 | +16 | B: 12.1 |
+| Two threads, one runner, no timers and that slack | | -9.9 | | B: 13.5 |
+| Also, an idle runner waits in the kernel and keeps its thread, so that no goroutine wakes a second one | | -12.2 | | B: 27 |
+| That with three threads | | +0.2 | | B: 11.2 |
+| Each node is pinned to two cores, or at a fifth to one | | -8.1 | -9.0 | B: 15.5. C: 7.8 |
+| A runner that wakes prefetches the hottest 800 to 6,400 lines of code, which `perf` had listed | -0.6 to +1.0 | | | |
+| The sync marker is not synced, which is a bound | | +1.5 | | B: 8.7 |
+
+I expected most of the idle runner. It gets the 7% of the [patched scheduler](threads.md) without a patch, but then one thread has all the network, Raft and the posts, and is over half busy.
+I also expected code to be what a cold core lacks. If so, it lacks the branch predictions and the first-level cache, which no prefetch brings.
+Pinning a lightly loaded node gains for nothing, but two nodes may choose one core, so it stays with `--cores-per-node`.
+
+## What stands in the way
+
+Each further round costs six nodes 3.4 ms of CPU, and each beat 4.5 ms. Under half of a round's cost is its 26 packets, at about 50 µs each with their wake-ups. The rest is that smaller batches run colder.
+So cores, a query's wait and a write's wait lie on [one curve](tempo.md#idle-cores-buy-time), and the three targets lie off it.
+
+| Reasoned, and not built | Would gain | Why not |
+| --- | --- | --- |
+| A compiled step for routing and merging | At most 0.24 of 4.5 cores, by the first table | It is a second executor, and no function that it would remove has over 0.3% |
+| One question goes round all the keepers: 13 packets a round | 0.16 cores at rounds of 4 ms | Three hops for every query, and a slow node delays those after it |
+| A batch runs at a guessed stamp while its round is under way | 0.3 ms | Each reply must be held back, and undone if the guess was low |
+| The leader reads the clock for its gathered writes | 1.5 ms of 21. Between real machines, about 6 of 75: half a pause between rounds | The read cannot overlap the commit, since a write that has too low a stamp cannot be taken back. Rights would be checked after parsing |
+| Writes ride to their leaders | Measured [before](tempo.md#what-did-not-pay-or-was-not-built): nothing | They miss their beat |
