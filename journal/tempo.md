@@ -83,7 +83,8 @@ Tempos took turns of 1.8 s under all of `veltra`, on 32 quiet cores, nine times 
 | 2, 4, with a steadier margin | 7.7 | 2.59, 7.1 | 10.6, 17.5 | |
 
 Brisk was chosen while under 60% of the machine is in use. It takes nothing from the peak, and leaves no figure worse than 0.5.0's. `shoal.lead` of 100 ms keeps the first row, and under 12 ms gives beats of 4.
-Those beats are no default: they double a disk's syncs, and still miss 13 ms.
+A slower tempo is now kept down to 80% of the load that began it, not 70%: none saves more than a fifth, and a node that a bulk load had made Full stayed so at 61%.
+Those beats of 4 are no default: they double a disk's syncs, and still miss 13 ms.
 
 The steadier margin gave one slow commit less weight, grew for readers only after two bad windows in a row, and let replies wait 1 ms for a ride in place of 2. With beats of 8 it gained nothing, so it was dropped. So was a least margin of 5 ms.
 

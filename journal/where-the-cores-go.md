@@ -47,7 +47,7 @@ At the peak the slowest queries are those behind a collection: it marks for 80 m
 
 Variants took turns of 0.1 to 1.8 s, in random order within one cluster. That cancels a busy neighbour to about 1%, where turns of 3 s had left 4%.
 A is 0.35 or 0.4 of `veltra` on eight shared cores. B is all of it and C a fifth, on 32 quiet EPYC cores, where the unchanged program took 6.4 and 2.0 cores, and had a query p99 of 9.3 and 7.6 ms.
-All are in [one patch](attempts/cheaper-rounds.patch). **None was kept**: what saves over 3% also lengthens the tail.
+All are in [one patch](attempts/cheaper-rounds.patch). **None of these was kept**: what saves over 3% also lengthens the tail.
 
 | Variant | CPU, %: A | B | C | Query p99, ms |
 | --- | --- | --- | --- | --- |
@@ -68,6 +68,9 @@ All are in [one patch](attempts/cheaper-rounds.patch). **None was kept**: what s
 I expected most of the idle runner. It gets the 7% of the [patched scheduler](threads.md) without a patch, but then one thread has all the network, Raft and the posts, and is over half busy.
 I also expected code to be what a cold core lacks. If so, it lacks the branch predictions and the first-level cache, which no prefetch brings.
 Pinning a lightly loaded node gains for nothing, but two nodes may choose one core, so it stays with `--cores-per-node`.
+
+One change was kept. While nearly all clients wait, batches used to follow each other with no pause, which is also when a node is behind. They now pause for half of the line's backlog.
+Three saturated one-core nodes answered 33,000 queries a second in place of 31,800. Pausing for three quarters gave 32,500.
 
 ## What stands in the way
 

@@ -53,7 +53,7 @@ const (
 	// query, and from fullMachine waits for a core outlast those for a round.
 	idleMachine, busyMachine, fullMachine = 0.5, 0.6, 0.85
 	// A slower tempo is kept until the load is this share of what began it, since it lowers the load itself.
-	keptDownTo = 0.7
+	keptDownTo = 0.8
 )
 
 // Under returns the tempo that follows t under a load.

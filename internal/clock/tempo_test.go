@@ -20,8 +20,9 @@ func TestTheTempoFollowsTheLoadAndDoesNotSwingWithItsOwnGain(t *testing.T) {
 		{Load{Requests: 350, Cores: 0.1, Fullness: 0.7}, Busy},
 		{Load{Requests: 5000, Cores: 1, Fullness: 0.9}, Full},
 		{Load{Requests: 5000, Cores: 0.8, Fullness: 0.7}, Full},
+		{Load{Requests: 5000, Cores: 0.8, Fullness: 0.65}, Busy},
 		{Load{Requests: 5000, Cores: 0.8, Fullness: 0.5}, Busy},
-		{Load{Requests: 5000, Cores: 0.8, Fullness: 0.4}, Brisk},
+		{Load{Requests: 5000, Cores: 0.8, Fullness: 0.45}, Brisk},
 		{Load{}, Idle},
 	} {
 		if tempo = tempo.Under(step.load); tempo != step.want {
