@@ -32,3 +32,14 @@ A simulation of 50 nodes with the real code, round trips of 2.3 ms and pauses as
 
 - That cold ranges close ahead. A leader of three cold lines has too few reads, so many close on demand.
 - That a woken copy should be sent its queued entries at once. If the mark that it waits for is yet to come, that is a needless packet.
+
+## On 246 machines afterwards
+
+`ca38583f` ran half the fleet under 18,000 queries a second, with stolen time of 8, 15 and 56%. A voter sent 444 messages a second in place of 1,170, and a typical query took 17 for the clock in place of 24. **It still failed 4,977 queries in 30 s with no fault,** since the servers were now 67% busy.
+
+| Seen | Cause | Change, not measured there by itself |
+| --- | --- | --- |
+| 55 copies were loaded a second, in up to 1.7 s each | Ranges moved off busy machines, and then followed their cells to other shares | They follow six times more slowly. With the tree, a voter feeds a second share cheaply |
+| 15% of the hot reads went to the voters | Eleven servers were too busy to have loaded the range. They were then refused it, as nodes that had no standing copy | A range that is being read is loaded at any load, and read from other servers meanwhile |
+| A server sent 182 frames and reports a second | A read woke a copy for 16 ms, at two levels | For one mark, and a dozing copy reports once a second. In the simulation that saves a fifth |
+| The mean rose from 17 to 85 for half of every 2 s | Not found. The nodes' own CPU did not rise, and the tunnels' did | None |

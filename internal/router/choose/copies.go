@@ -19,14 +19,19 @@ func (v *View) holders(key keys.Key) []topology.NodeID {
 	return all[:min(len(all), usualServers)]
 }
 
+// keeps reports whether the node is a server of a key.
+func (v *View) keeps(key keys.Key) bool {
+	routes := &v.servers.Load().routes
+	return routes.Keeps != nil && routes.Keeps(routes.Shares.Of(key))
+}
+
 // stands reports whether local is a copy that the node keeps as a server.
 func (v *View) stands(local *replica.Local) bool {
-	routes := &v.servers.Load().routes
-	if local == nil || routes.Keeps == nil {
+	if local == nil {
 		return false
 	}
 	_, isMember := local.Range.ReplicaOn(v.Node)
-	return !isMember && routes.Keeps(routes.Shares.Of(local.Range.Span.Start))
+	return !isMember && v.keeps(local.Range.Span.Start)
 }
 
 // holder returns the server whose copy a read should ask, or 0 if it should ask the replicas.

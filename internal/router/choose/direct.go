@@ -62,9 +62,9 @@ func (d *direct) Cut(r *Read, spans []keys.Span) {
 	}
 }
 
-// wantsCopy is false for another node's read of a key whose servers have theirs. A hot spot's first second is their hardest.
+// wantsCopy is false for another node's read of a key whose servers have theirs, unless this is one. A hot spot's first second is their hardest.
 func (d *direct) wantsCopy(r *Read, key keys.Key) bool {
-	return !r.Forwarded || len(d.holders(key)) == 0
+	return !r.Forwarded || len(d.holders(key)) == 0 || d.keeps(key)
 }
 
 // cutLocally comes to what Pick would, in one search for each span and none for each range.

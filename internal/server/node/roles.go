@@ -81,7 +81,7 @@ func (k *roleKeeper) plan() {
 			node, _ := view.Node(id)
 			return node.Node
 		},
-	}, roles.Traffic{Own: stats.Own, Routed: stats.Routed, Work: stats.LocalWork, Cores: k.coresInUse(), Loaded: n.readReplicas.Stats().Snapshots, Ready: last.ready})
+	}, roles.Traffic{Own: stats.Own, Routed: stats.Routed, Work: stats.LocalWork, Cores: k.coresInUse(), Loaded: n.readReplicas.Stats().Snapshots})
 	if k.size <= roles.CrowdLimit && slices.ContainsFunc(plan.Servers, func(order []topology.NodeID) bool { return !n.router.Reaches(order...) }) {
 		// Gossip may think them up, but this node does better alone.
 		plan = plan.Alone()

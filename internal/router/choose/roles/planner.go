@@ -58,8 +58,6 @@ type Traffic struct {
 	Cores float64
 	// Loaded counts the copies that it has loaded.
 	Loaded uint64
-	// Ready is the share of which it has the copies, if any.
-	Ready backend.Share
 }
 
 // Plan is one node's place.
@@ -126,7 +124,7 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 		}
 	}
 	p.isServer = plan.IsServer
-	v.route(&plan, traffic.Ready)
+	v.route(&plan)
 	if plan.IsServer || p.busy || slices.ContainsFunc(plan.Servers, func(order []topology.NodeID) bool { return len(order) == 0 }) {
 		plan.Servers = nil
 	} else {

@@ -22,8 +22,8 @@ type vantage struct {
 // isUp trusts no suspicion of a node that is cut off, since clients come back to a zone sooner than gossip does.
 func (v *vantage) isUp(id topology.NodeID) bool { return v.cutOff || v.isLive(id) }
 
-// route fills in the servers and holders of each share. ready is the one of which the node has the copies.
-func (v *vantage) route(plan *Plan, ready backend.Share) {
+// route fills in the servers and holders of each share.
+func (v *vantage) route(plan *Plan) {
 	shares := len(v.own.Servers)
 	for nth := range shares {
 		share := backend.Share{Nth: nth, Of: shares}
@@ -31,10 +31,7 @@ func (v *vantage) route(plan *Plan, ready backend.Share) {
 		if plan.Shares != nil {
 			// The few that have loaded first would be buried, if all nodes turned to them.
 			holders = v.order(nth, true, func(id topology.NodeID) bool { return v.isUp(id) && v.Load(id).Standing == share })
-			if plan.Holders = append(plan.Holders, holders); share == ready {
-				// What this node lacks of its share is new to the others too.
-				plan.Holders[nth] = nil
-			}
+			plan.Holders = append(plan.Holders, holders)
 		}
 		if len(holders) == 0 {
 			holders = v.order(nth, false, v.isUp)
