@@ -54,7 +54,7 @@ All are in [one patch](attempts/cheaper-rounds.patch). **None of these was kept*
 | No Go timers for the line and for hedges, which is a bound | -0.6 | | | |
 | Another node's read is served on its link's goroutine | +1.1 | | | |
 | Entries are applied on Raft's goroutine | +0.4 | | | |
-| Those three; with twelve statements for each runner | ; -3.3 | -1.8 | | B: 8.8 |
+| Those three. In A, also twelve statements for each runner | -3.3 | -1.8 | | B: 8.8 |
 | One runner for each batch | 0 | +3.8 | | B: 9.4 |
 | The runtime's monitor gets 4 ms of slack, not 1. A blocked read of the disk would hold its thread that much longer | -2.4, -2.1 | +0.2 | -1.6 | B: 8.8 |
 | Two threads | -4.3 | -3.4 | +16 | B: 12.1 |
@@ -84,3 +84,46 @@ So cores, a query's wait and a write's wait lie on [one curve](tempo.md#idle-cor
 | A batch runs at a guessed stamp while its round is under way | 0.3 ms | Each reply must be held back, and undone if the guess was low |
 | The leader reads the clock for its gathered writes | 1.5 ms of 21. Between real machines, about 6 of 75: half a pause between rounds | The read cannot overlap the commit, since a write that has too low a stamp cannot be taken back. Rights would be checked after parsing |
 | Writes ride to their leaders | Measured [before](tempo.md#what-did-not-pay-or-was-not-built): nothing | They miss their beat |
+
+### The peak
+
+Six pinned nodes on the 32 quiet cores, with the generator on the others, in steps of 4 s. Each cell is one run of `ca38583f`, or of 0.5.0: thousands of queries a second, and their p99 in ms.
+
+| Cores of the nodes | 0.5.0 | 0.6.0 | The nodes used | The generator's delay, p99 |
+| --- | --- | --- | --- | --- |
+| 12 | 30, 281 | 40, 98; 50, 112 | 8.8 | 4 |
+| 18 | 50, 138 | 70, 97; 85, 107 | 13.6 | 4 |
+| 24 | 80, 76; 100, 113 | 115, 54; 126, 125 | 17.4 | **28** |
+
+On 24 cores the generator is a limit, but not the only one: with cores to spare for it, the p99 also passes 100 ms when the nodes are three quarters busy. The median is then still 7.
+On two cores, the slow tenths of a second were those of collections. This is one node at 84% of its two cores, in 10 ms:
+
+| Samples of 40 | Queries, with their replies | Marking | Write barriers | Sweeping |
+| --- | --- | --- | --- | --- |
+| Before a collection | 26 | | | |
+| During its 140 ms | 16 | 12 | 6 | |
+| The next 20 ms | 18 | | | 14 |
+
+So each collection leaves a queue of 60 to 100 ms, every 6 s. A quicker marker takes more of the cores, and a slower one keeps the barriers on for longer, which by these figures comes to the same.
+Only less to mark would help. That node's 360,000 objects took 75 ms, no kind was over a tenth of them, and no function had over a tenth of the barriers.
+
+## After: `71879560`
+
+Six cores were left, so this is 0.3 of `veltra`, with the earlier build just before it. One run each. The earlier one had stayed at the Full tempo since its preload, and the later one was at Busy.
+
+| Part | `e40e609f`: cores | After | Limit, as above |
+| --- | --- | --- | --- |
+| Sleeping and waking, with the monitor | 0.33 | 0.41 | 0.13 |
+| Peer links | 0.31 | 0.38 | 0.25 |
+| Syncs | 0.09 | 0.17 | 0.17 |
+| The clock, Raft and copies | 0.15 | 0.21 | 0.15 |
+| SQL sockets | 0.13 | 0.14 | 0.12 |
+| Sessions and formatting | 0.17 | 0.18 | 0.11 |
+| Routing and merging | 0.22 | 0.22 | 0.08 |
+| Fragments' operators, and reading storage | 0.42 | 0.41 | 0.17 |
+| Posts and changes | 0.19 | 0.20 | 0.06 |
+| Applying | 0.16 | 0.13 | 0.09 |
+| Allocating and collecting | 0.15 | 0.15 | 0.07 |
+| Other | 0.06 | 0.08 | 0.03 |
+| **All** | **2.4** | **2.7** | **1.4** |
+| Query p50, p99; write p99 | 6.3, 14; 60 | 4.1, 11; 30 | |
