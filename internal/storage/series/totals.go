@@ -96,16 +96,20 @@ func (r *Reader) addByTotals(f *frame, read *LineRead, classes *LineClasses) (do
 		return false, nil
 	}
 	isHot := l.longReads.add(&read.Caches.Indexes, 1, 2*hotReads) >= hotReads
-	middle, found := l.middleOf(read.Window, middleUnit(f.buckets, classes.count), classes, isHot)
+	unit := middleUnit(f.buckets, classes.count)
+	middle, found := l.middleOf(read.Window, unit, classes, isHot)
 	if !found {
 		return false, nil
 	}
 	if has, err := read.HasTotals(middle, f.buckets, f.need); !has {
 		return false, err
 	}
-	edges := [...]scan.Window{{From: read.Window.From, To: middle.From - 1}, {From: middle.To + 1, To: read.Window.To}}
 	err := r.eachColumn(f, partRead{read, classes, 0, len(l.Columns)}, func() (err error) {
-		for _, edge := range edges {
+		own := middle
+		if isHot {
+			own = r.sealedPart(f, middle, unit)
+		}
+		for _, edge := range [...]scan.Window{{From: read.Window.From, To: own.From - 1}, {From: own.To + 1, To: read.Window.To}} {
 			if edge.From <= edge.To && err == nil {
 				err = r.addColumn(f, edge, nil)
 			}
@@ -113,12 +117,30 @@ func (r *Reader) addByTotals(f *frame, read *LineRead, classes *LineClasses) (do
 		if err != nil {
 			return err
 		}
-		return r.enlist(f, read, middle)
+		return r.enlist(f, read, own)
 	})
 	if err != nil {
 		return true, err
 	}
 	return true, read.ReadEnlisted(middle, f.buckets, f.need, isHot, f)
+}
+
+// sealedPart returns the units of a middle before most of a column's slots have readings that only memory has. It may be empty.
+// After a backlog, seals have got further with some slots than with others, and the index is far quicker for the rest than their blocks.
+func (r *Reader) sealedPart(f *frame, middle scan.Window, unit int64) scan.Window {
+	const earlyShare = 8
+	var room [slots]int64
+	ends := room[:0]
+	for _, m := range f.members {
+		end, blocks := middle.To, r.tile.blocksOf(m.From)
+		if through := r.inSegmentsThrough(m.From); len(blocks) > 0 && blocks[len(blocks)-1].Last > through {
+			end = min(end, max(through, blocks[0].First-1, middle.From-1))
+		}
+		ends = append(ends, end)
+	}
+	slices.Sort(ends)
+	end := ends[len(ends)/earlyShare]
+	return scan.Window{From: middle.From, To: end + unit - 1 - floorMod(end, unit)}
 }
 
 // enlist adds what memory has of a column in a window, and leaves the rest to the line's history.
@@ -147,7 +169,7 @@ func (r *Reader) enlist(f *frame, history LineHistory, window scan.Window) error
 			return err
 		}
 	}
-	if r.logFrom <= window.To {
+	if max(r.logFrom, window.From) <= window.To {
 		r.addEntries(f, 0, len(r.log.slots), window)
 	}
 	return nil
