@@ -11,7 +11,7 @@ The package `bridge` has what `shoal mqtt` knew of payloads and of posting. `sho
 | Question | Options | Chosen, and why |
 | --- | --- | --- |
 | A reading with no time | The time of arrival, as in MQTT | The record's timestamp. Reading it again then changes nothing, so none of MQTT's accounting of repeats is needed |
-| Records of one millisecond | Add the offset modulo 1,000, in µs | That swaps two records at each thousandth offset, so OFF could come before ON. Equal timestamps in a row are counted instead, and the count is in the commit's metadata |
+| Records of one millisecond | Add the offset modulo 1,000, in µs | That swaps two records at each thousandth offset, so OFF could come before ON. Equal timestamps in a row are counted instead, and the count is in the commit's metadata. It first started anew with each timestamp, so a run of 1,500 reached into the next millisecond, and 500 of 3,001 equal readings were stored as repeats. It now carries over |
 | A rebalance | Block it until all is saved | An outage of the cluster would then expel the member. Old and new owner save the same readings in the same order, so the old one just stops committing |
 | The default group | `shoal` | Two clusters would each get half of the partitions, and nothing would say so. It has the cluster's id and the table |
 | Labels that tell devices apart | Trust the member's own first claim | Two members could give one sensor to two devices. A batch is decoded again if the cluster had an earlier claim |

@@ -260,3 +260,20 @@ func TestASettingThatCannotWorkEndsTheCommand(t *testing.T) {
 	r.start()
 	r.awaitCommitted(1)
 }
+
+func TestALongRunOfOneTimestampKeepsClearOfTheNext(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	var records []*kgo.Record
+	for i := range 3000 {
+		each := record("p/l/d", `{"part": 1}`)
+		each.Timestamp = sent.Add(time.Duration(i/1500) * time.Millisecond)
+		records = append(records, each)
+	}
+	last := record("p/l/d", `{"part": 1}`)
+	last.Timestamp = sent.Add(4 * time.Millisecond)
+	r.send(append(records, last)...)
+	r.start()
+	r.awaitCommitted(3001)
+	r.expect("SELECT sum(value) || ' ' || (max(ts) - min(ts)) FROM readings", "3001 00:00:00.004")
+}

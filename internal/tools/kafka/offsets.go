@@ -46,14 +46,14 @@ type position struct {
 	// next is the offset that follows it, or negative if that is not known. epoch is its leader's.
 	next  int64
 	epoch int32
-	// millis is the timestamp of the record before it, and earlier counts the records in a row before that one which have it too.
+	// millis is the timestamp of the record before it, and ahead the microseconds beyond that which keep it after its predecessors.
 	// They are committed with the offset, so that whoever reads on counts the same.
-	millis, earlier int64
+	millis, ahead int64
 }
 
 // nanos is the time of the last record's readings that have none. Records of one millisecond stay apart, and in order.
 func (p position) nanos() int64 {
-	return p.millis*int64(time.Millisecond) + p.earlier*int64(time.Microsecond)
+	return p.millis*int64(time.Millisecond) + p.ahead*int64(time.Microsecond)
 }
 
 func (p *partition) advance(record *kgo.Record) position {
@@ -63,8 +63,9 @@ func (p *partition) advance(record *kgo.Record) position {
 		next.millis = time.Now().UnixMilli()
 	}
 	// The client goes back if a broker has lost records.
-	if next.millis == p.read.millis && record.Offset >= p.read.next {
-		next.earlier = p.read.earlier + 1
+	if next.millis >= p.read.millis && record.Offset >= p.read.next {
+		const microsPerMilli = 1000
+		next.ahead = max(p.read.ahead+1-(next.millis-p.read.millis)*microsPerMilli, 0)
 	}
 	p.read = next
 	return next
@@ -117,7 +118,7 @@ func (o *offsets) resume(_ context.Context, _ *kgo.Client, fetched *kmsg.OffsetF
 			p := &partition{partitionID: partitionID{topic.Topic, committed.Partition}, read: position{next: committed.Offset}}
 			if committed.Metadata != nil {
 				// An offset that some tool has set has none.
-				_, _ = fmt.Sscanf(*committed.Metadata, runFormat, &p.read.millis, &p.read.earlier)
+				_, _ = fmt.Sscanf(*committed.Metadata, runFormat, &p.read.millis, &p.read.ahead)
 			}
 			o.assigned[p.partitionID] = p
 		}
@@ -193,7 +194,7 @@ func (o *offsets) commit(ctx context.Context, client *kgo.Client) {
 		for _, topic := range request.Topics {
 			for i := range topic.Partitions {
 				p := due[partitionID{topic.Topic, topic.Partitions[i].Partition}]
-				topic.Partitions[i].Metadata = new(fmt.Sprintf(runFormat, p.millis, p.earlier))
+				topic.Partitions[i].Metadata = new(fmt.Sprintf(runFormat, p.millis, p.ahead))
 			}
 		}
 		return nil
