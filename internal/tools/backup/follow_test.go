@@ -368,3 +368,29 @@ func TestAFollowerOfABucketTakesFurtherBackupsAndMovesOnToThem(t *testing.T) {
 	}
 	expectSame(t, c, to.Connect(0), "TABLE readings ORDER BY 1, 2, 3, 4, 5")
 }
+
+func TestAFollowedMomentComesBeforeALaterBackupOfTheSameMinute(t *testing.T) {
+	t.Parallel()
+	source := nodetest.Start(t, 1)
+	c := source.Connect(0)
+	mustRun(t, c, "INSERT INTO equipment VALUES ('p', 'l', 'd')")
+	f := follow(t, source, t.TempDir(), 1)
+	before := f.mark()
+	mustRun(t, c, "DELETE FROM equipment")
+	f.stop()
+	if _, err := backup.Write(t.Context(), f.target, f.dir, backup.Options{}); err != nil {
+		t.Fatal(err)
+	}
+	// Where the log has ended, the backup is taken.
+	for as, want := range map[string]struct {
+		moment time.Time
+		rows   string
+	}{"followed": {before, "1"}, "later": {before.Add(time.Hour), "0"}} {
+		options := backup.Options{Moment: want.moment, At: before.Add(2 * time.Hour), Tables: []string{"equipment"}, As: as}
+		if _, err := backup.Restore(t.Context(), f.target, f.dir, options); err != nil {
+			t.Fatal(err)
+		} else if got := valueOf(t, c, "SELECT count(*)::text FROM "+as); got != want.rows {
+			t.Errorf("%s has %s rows", as, got)
+		}
+	}
+}

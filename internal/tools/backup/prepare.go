@@ -100,6 +100,8 @@ func (o Options) chooseMoment(ctx context.Context, store objects.Store, names []
 	if at.IsZero() {
 		at = o.At
 	}
+	// At may reach to the end of a minute whose start is wanted.
+	isTooLate := !at.IsZero() && chosen.TakenAt.After(at)
 	// A backup is still followed until the next one's log has caught up.
 	for _, name := range slices.Backward(names[:slices.Index(names, chosen.name)+1]) {
 		if files, err := store.List(ctx, logDir(name)); err != nil {
@@ -118,13 +120,13 @@ func (o Options) chooseMoment(ctx context.Context, store objects.Store, names []
 		last := log.lastFile(at)
 		if last == nil {
 			continue
-		} else if name != chosen.name && (base.Cluster != chosen.Cluster || last.through <= chosen.Moment.Stamp) {
+		} else if name != chosen.name && (base.Cluster != chosen.Cluster || !isTooLate && last.through <= chosen.Moment.Stamp) {
 			break
 		}
 		m, files, err := log.lastUpTo(ctx, at)
 		if err != nil {
 			return moment{}, fmt.Errorf("%w; an earlier --at may still work", err)
-		} else if name != chosen.name && !m.TakenAt.After(chosen.TakenAt) {
+		} else if isNear := isTooLate && at.Sub(m.TakenAt) <= LongestPause; name != chosen.name && !isNear && !m.TakenAt.After(chosen.TakenAt) {
 			break
 		}
 		m.Claims, m.IsLater = base.Claims, true
