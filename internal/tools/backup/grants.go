@@ -28,16 +28,24 @@ func hasTable(definitions []client.Definition, name string) bool {
 	return slices.ContainsFunc(definitions, func(d client.Definition) bool { return isTable(d) && d.Name == name })
 }
 
-// presentGrants returns those among the cluster's definitions that are on the manifest's tables.
-func (m *Manifest) presentGrants(cluster []client.Definition) []client.Definition {
-	return slices.DeleteFunc(slices.Clone(cluster), func(d client.Definition) bool { return !isGrant(d) || !hasTable(m.Definitions, grantedRelation(d)) })
+// opensOneOf reports whether a definition opens one of some tables to those who are limited to plants.
+func opensOneOf(d client.Definition, tables []client.Definition) bool {
+	if table, isByPlant := strings.CutSuffix(d.Name, ".by_plant"); isByPlant && d.Kind == client.Setting {
+		return hasTable(tables, table)
+	}
+	return isGrant(d) && hasTable(tables, grantedRelation(d))
+}
+
+// presentAccess returns those of the cluster's definitions that open the manifest's tables.
+func (m *Manifest) presentAccess(cluster []client.Definition) []client.Definition {
+	return slices.DeleteFunc(slices.Clone(cluster), func(d client.Definition) bool { return !opensOneOf(d, m.Definitions) })
 }
 
 // chooseSettings must run before the backup's accounts are added. A table that is restored over its namesake keeps the
-// grants of that, so that none comes back after it was revoked. It returns as omitted the grants that may be a namesake's.
+// grants and the by_plant of that, so that none comes back after it was revoked. It returns as omitted the grants that may be a namesake's.
 func (s *schemaMaker) chooseSettings(ctx context.Context, connection *pgx.Conn) (chosen []client.Definition, omitted []error, _ error) {
 	for _, d := range s.manifest.Definitions {
-		if d.Kind != client.Setting || d.Name == oldRetention || s.isPartial && isGrant(d) && hasTable(s.found, grantedRelation(d)) {
+		if d.Kind != client.Setting || d.Name == oldRetention || s.isPartial && opensOneOf(d, s.found) {
 			continue
 		}
 		if isGrant(d) {

@@ -72,6 +72,25 @@ func TestARestoreBringsBackNoRevokedGrantAndNoneOfAMissingUser(t *testing.T) {
 	}
 }
 
+func TestATableRestoredOverItsNamesakeIsByPlantIfThatWas(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection := c.Connect(0)
+	mustRun(t, connection, "CREATE TABLE shifts (plant text PRIMARY KEY) WITH (by_plant)", "CREATE TABLE wages (plant text PRIMARY KEY)")
+	dir := backUp(t, c)
+	for _, story := range [][2]string{
+		{"ALTER TABLE shifts RESET (by_plant); ALTER TABLE wages SET (by_plant)", "wages.by_plant"},
+		{"ALTER TABLE shifts ADD n int; ALTER TABLE wages ADD n int", "wages.by_plant"},
+		{"DROP TABLE shifts, wages", "shifts.by_plant"},
+	} {
+		mustRun(t, connection, story[0])
+		mustRestore(t, c, dir, "shifts", "wages")
+		if got := valueOf(t, connection, "SELECT string_agg(name, ', ') FROM shoal.definitions WHERE name LIKE '%.by_plant'"); got != story[1] {
+			t.Errorf("after %s, there is %s", story[0], got)
+		}
+	}
+}
+
 func TestOnlyABackupFromBeforeGrantsOpensSmallTablesToLimitedUsers(t *testing.T) {
 	t.Parallel()
 	c := nodetest.Start(t, 1, nodetest.Unfinalized)

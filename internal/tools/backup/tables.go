@@ -119,7 +119,7 @@ func (s *schemaMaker) replaceTables(ctx context.Context, connection *pgx.Conn, b
 			return err
 		}
 		needed := append(slices.DeleteFunc(inCreationOrder(manifest.Definitions), func(d client.Definition) bool { return slices.Contains(kept, d) }), views...)
-		needed = append(needed, manifest.presentGrants(before)...)
+		needed = append(needed, manifest.presentAccess(before)...)
 		// A table that was renamed keeps the names of its sequences.
 		sequences := slices.DeleteFunc(slices.Clone(manifest.Definitions), func(d client.Definition) bool { return isLeft(d.Name) })
 		for _, d := range needed {
