@@ -69,8 +69,8 @@ I expected most of the idle runner. It gets the 7% of the [patched scheduler](th
 I also expected code to be what a cold core lacks. If so, it lacks the branch predictions and the first-level cache, which no prefetch brings.
 Pinning a lightly loaded node gains for nothing, but two nodes may choose one core, so it stays with `--cores-per-node`.
 
-One change was kept. While nearly all clients wait, batches used to follow each other with no pause, which is also when a node is behind. They now pause for half of the line's backlog.
-Three saturated one-core nodes answered 33,000 queries a second in place of 31,800. Pausing for three quarters gave 32,500.
+One change was kept. While nearly all clients wait, batches used to follow each other with no pause, which is also when a node is behind. They now pause for half of the line's backlog, less a millisecond.
+Three saturated one-core nodes answered 35,500 queries a second in place of 33,900, in 32 turns each. At first I left out the millisecond, and 16 `pgbench` clients fell from 41,000 to 29,000. With it, 4 to 100 of them are as quick as before.
 
 ## What stands in the way
 

@@ -165,8 +165,7 @@ func (in *Intake) run() {
 			case <-answered:
 			case <-timer.C:
 			}
-			// The next batch could only queue behind this one, and its round takes CPU from a node that is behind.
-			beat = min(beat, time.Since(now)+in.config.Line.Backlog()/2)
+			beat = min(beat, time.Since(now)+hurriedPause(in.config.Line.Backlog()))
 		}
 		if left := beat - time.Since(now); left > 0 {
 			// Go's own timers are late by up to a millisecond, and wake a second thread as they are set and as they fire.

@@ -13,6 +13,10 @@ const (
 	boundBeats = 32
 )
 
+// hurriedPause returns how long a hurried batch waits while the line has a backlog. It could only queue behind a long one, and
+// its round would take CPU from a node that is behind. A short one is over before that round has been answered.
+func hurriedPause(backlog time.Duration) time.Duration { return max(backlog/2-time.Millisecond, 0) }
+
 // tempo decides whether waiting for the next beat would gather anything. It does not when
 // each client sends its next request only after the last answer, and all have sent theirs. Nor does it gather
 // much when most requests come from clients that the beat holds back.
