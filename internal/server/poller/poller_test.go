@@ -271,3 +271,13 @@ func TestInputThatNeedsNoSnapshotWaitsForNoBeat(t *testing.T) {
 		}
 	}
 }
+
+func TestAHurriedBatchPausesOnlyForALongLineAndNeverLetsItRunDry(t *testing.T) {
+	const roundTrip = time.Millisecond
+	for backlog := time.Duration(0); backlog < 50*time.Millisecond; backlog += 100 * time.Microsecond {
+		pause := hurriedPause(backlog)
+		if pauses, long := pause > 0, backlog > 2*roundTrip; pauses != long || pauses && pause+roundTrip > backlog {
+			t.Fatalf("a backlog of %v gives a pause of %v", backlog, pause)
+		}
+	}
+}
