@@ -7,7 +7,7 @@ Its servers then dropped their copies, read the voters and loaded from them agai
 
 ## Options
 
-A simulation of 50 nodes with the real code, round trips of 2.3 ms and pauses as in [the clock's model](timetables.md#the-method), gave the figures. It has one cell of nine ranges, twelve servers, and no cost for packets. Times are in ms, over four seeds.
+[A simulation](attempts/feeding-servers-simulation.patch) of 50 nodes with the real code, round trips of 2.3 ms and pauses as in [the clock's model](timetables.md#the-method), gave the figures. It has one cell of nine ranges, twelve servers, and no cost for packets. Times are in ms, over four seeds.
 
 | Option | Result |
 | --- | --- |

@@ -386,7 +386,12 @@ func (c *Clock) onKeeperAnswer(from topology.NodeID, m message) {
 		r.follow(&m, c.now)
 	}
 	r.highest.raise(m.value)
-	c.wall.sampleKeeper(c.set, i, m, c.now)
+	received := c.now
+	if from == c.self {
+		// It read the wall clock under this hold of the lock, during which the node may have stood still.
+		received = c.env.Now()
+	}
+	c.wall.sampleKeeper(c.set, i, m, received)
 	// Pushing our own keeper is free, and often saves a second round.
 	c.pushOwn(r.highest)
 	if !c.wall.known() {

@@ -52,3 +52,26 @@ func TestASilentKeeperDoesNotSecondAWrongWallClock(t *testing.T) {
 		}
 	}
 }
+
+// stallingEnv stands still once, just before it reads the wall clock.
+type stallingEnv struct {
+	*testNode
+	stall time.Duration
+}
+
+func (e *stallingEnv) Wall() int64 {
+	e.now, e.stall = e.now+e.stall, 0
+	return e.testNode.Wall()
+}
+
+func TestAKeeperThatStallsAsItAnswersItselfDoesNotPutTheTimeForward(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	w.mustRead(1)
+	w.run(10 * time.Millisecond)
+	n := w.node(1)
+	n.clock.env = &stallingEnv{n, 50 * time.Millisecond}
+	n.clock.ReadFunc(func(Reading, error) {})
+	if ahead := n.clock.Wall() - n.Wall(); ahead != 0 {
+		t.Errorf("cluster time is %d µs ahead", ahead)
+	}
+}
