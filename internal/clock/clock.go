@@ -399,8 +399,8 @@ func (c *Clock) Stats() Stats {
 	return Stats{c.reader.sent, c.reader.pushes, c.waiters.served, c.waiters.waited}
 }
 
-// Walls guesses the Reading.Wall and Reading.SafeWall of a read that begins now. Below a relay, wall
-// errs on the late side, so that it is no earlier than the call however slow the relay's answers are.
+// Walls guesses the Reading.Wall and Reading.SafeWall of a read that begins now. wall
+// errs on the late side, so that it is no earlier than the call however slow the answers are.
 func (c *Clock) Walls() (wall, safe int64) {
 	now := c.env.Now()
 	return c.wall.upper(now), c.wall.safe(now)

@@ -40,13 +40,17 @@ func (k keeperClock) fit(wall int64, sent, received time.Duration) keeperClock {
 	return keeperClock{next, max(k.lowest-moved, lowest), min(k.highest+moved, highest), received}
 }
 
+func (k keeperClock) isHeard(now time.Duration) bool {
+	return k.offset != 0 && now-k.heardAt <= sampleLifetime
+}
+
 func (k keeperClock) doubt() offset { return k.highest - k.lowest }
 
 // sharpen returns the offsets that were heard lately. A keeper that has only answered slowly is taken to agree, as far as
 // its answers allow, with the better known keeper that is nearest to their middle. So it seconds
 // a wrong clock only where no other fits as well, and by less than its own round trip.
 func sharpen(keepers [MaxKeepers]keeperClock, now time.Duration, into []offset) []offset {
-	known := slices.DeleteFunc(keepers[:], func(k keeperClock) bool { return k.offset == 0 || now-k.heardAt > sampleLifetime })
+	known := slices.DeleteFunc(keepers[:], func(k keeperClock) bool { return !k.isHeard(now) })
 	slices.SortStableFunc(known, func(a, b keeperClock) int { return cmp.Compare(a.doubt(), b.doubt()) })
 	for _, k := range known {
 		if middle := k.lowest + k.doubt()/2; len(into) > 0 {
@@ -79,7 +83,7 @@ type wallClock struct {
 	// referee is the cluster time that some keeper last gave as its own view.
 	referee                  offset
 	medianOffset, safeOffset atomic.Int64
-	// upperOffset is at least the true offset as of upperAt. It is 0 unless a relay gave the last answer.
+	// upperOffset is at least the true offset as of upperAt.
 	upperOffset atomic.Int64
 	upperAt     time.Duration
 }
@@ -126,12 +130,22 @@ func (w *wallClock) sampleKeeper(set Set, keeper int, m message, received time.D
 	if soFar == 0 && above-below > maxDisagreement {
 		return
 	}
+	rank := len(known) / 2
 	if soFar-below < above-soFar {
-		above = below
+		rank = (len(known) - 1) / 2
 	}
 	w.safeOffset.Store(int64(known[len(known)-set.majority()]))
-	w.medianOffset.Store(int64(above))
-	w.upperOffset.Store(0)
+	w.medianOffset.Store(int64(known[rank]))
+	// No clock is above its bound, so the one of that rank is not above the bound of that rank.
+	bounds := known[:0]
+	for _, k := range w.keepers {
+		if k.isHeard(received) {
+			bounds = append(bounds, k.highest)
+		}
+	}
+	slices.Sort(bounds)
+	w.upperOffset.Store(int64(bounds[rank]))
+	w.upperAt = received
 }
 
 func (w *wallClock) sampleRelay(m message, received time.Duration) {

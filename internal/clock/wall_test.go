@@ -75,3 +75,23 @@ func TestAKeeperThatStallsAsItAnswersItselfDoesNotPutTheTimeForward(t *testing.T
 		t.Errorf("cluster time is %d µs ahead", ahead)
 	}
 }
+
+func TestAGuessOfTheTimeIsNotEarlyHoweverSlowTheKeepers(t *testing.T) {
+	w := newWorld(t, 15, 4, 1, 2, 3)
+	for _, keeper := range w.nodes[:3] {
+		keeper.sendDelay = 2 * time.Millisecond
+	}
+	w.node(4).crash()
+	w.node(4).start()
+	for _, step := range []time.Duration{0, time.Hour, -time.Hour} {
+		for _, keeper := range w.nodes[:3] {
+			keeper.wallError = step
+		}
+		w.run(3 * quietInterval)
+		_, took, _ := w.read(4)
+		guess, _ := w.node(4).clock.Walls()
+		if now := w.node(1).Wall(); guess < now || guess > now+took.Microseconds()+1000 {
+			t.Errorf("after a step of %v, the guess is off by %d µs, and a read takes %v", step, guess-now, took)
+		}
+	}
+}
