@@ -277,7 +277,7 @@ func (s *Scheduler) hasRoomLocked(wanted flowID, waiting int) bool {
 		return taken < s.cores || taken-s.short < s.cores/3
 	}
 	// A lone user's cheap queries wait for the connections of its costly ones, so an idle core would not help them.
-	backedUp := wanted.tier == costly && waiting >= leastFlood && s.now()-s.sharedAt >= activeFor
+	backedUp := wanted.tier == costly && waiting >= leastFlood && s.cap.cores == 0 && s.now()-s.sharedAt >= activeFor
 	return (s.long < s.longCores || backedUp) && len(s.running) < s.cores
 }
 
