@@ -38,3 +38,18 @@ A timeline must become several times cheaper to build, or be built in pieces.
 ## Not done
 
 Seals already go one at a time on a node unless they are urgent, and now rest. Copies that relieve a node still load as a user's work does. Long merges keep their own rest, which also spares an idle node's disk.
+
+## The rules in detail, as of 0.6.0
+
+### The allowance
+
+Every 10 ms it is cut by a fifth or more if a message waited 2 ms for a core, or a statement 8 ms in line. Otherwise it grows by 2%.
+
+| Work | Keeps to it by |
+| --- | --- |
+| Repair, moves, seals, merges, compaction, checkpoints, expiry and the scrub | Resting between turns. Each task still gets a sixteenth of a core, except for up to 5 s while statements wait 16 ms |
+| Backlogs and backfills | Waiting to be decoded. A reading counts for 2.5 µs, and a quarter of that once backlogs have queued for 45 s |
+| Live readings in requests of over 2,000, or 500 in a flood | The same, but they give way only to waits that are twice as long, and always get 100,000 a second for each core |
+| Commits of over 128 rows | Waiting to begin, in a queue of their own. A row counts for 32 live readings, so each core always takes 3,000 a second |
+
+A seal, a checkpoint or a compaction stops resting once writes would soon wait for it. Loading a [read replica](../docs/internals/replication.md#read-replicas) does not rest, as it relieves the node.

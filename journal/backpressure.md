@@ -79,3 +79,19 @@ before any is spent on them. The leader's bound covers the case in which the gat
 The two were only measured together. [Doors](doors.md) have since replaced the turnstile.
 
 The designs that lost here were tried in a working tree, and are not in the history.
+
+## The rules in detail, as of 0.6.0
+
+### The path of a write
+
+A flood may slow its own writers, and never another range's readers. So its queue forms as early as it can, where it costs least.
+
+| Stage | What waits there |
+| --- | --- |
+| The receiving node's [admission queues](../docs/use/writing.md#backlogs-and-large-requests) | Large requests and backlogs, mostly still unread |
+| The leader's queue | Writes beyond 1 MiB of unapplied log a node. Small ones go first, and each range always has room for a large one. A range that closes ahead takes few large ones at a time, and one whose learner is falling behind only four a second |
+| The replica's job | Committed writes, up to 256 KiB at a time |
+
+The goroutine that runs Raft touches no data for an ordinary write. Each replica has one *job* at a time, which applies writes, forgets old
+stamps or starts a save, and may wait for the disk. Jobs of different ranges run side by side. Changes to the
+range itself are applied between jobs. A merge or a snapshot holds up Raft until the job ends.

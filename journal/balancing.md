@@ -133,3 +133,25 @@ down to its process's real CPU.
 `shoal.ranges` asked every node, so one query meant 1,000 TLS handshakes from one core, and the clock timed out.
 It now goes through one node in each group of 32, and skips nodes with no replicas. In a mostly idle cluster, half
 the mean work is next to nothing, and a range of 110 ms/s got 16 replicas. The floor now rises with the node count.
+
+## The rules in detail, as of 0.6.0
+
+### A hot range
+
+The leader first asks a few other nodes what they are doing, so a load that starts everywhere at once makes no range hot. Nor does a bulk load.
+A range with more read replicas than voters is moved only for repair or heavy writes, since a move would stall the tree that it feeds.
+
+### Everything else
+
+| Event | When |
+| --- | --- |
+| `move`, `add_voter`, `drop_voter` for repair | A voter's node is dead or draining, two voters share a machine, a zone has more than its share, or the range has other than 3 voters. The meta range has 5 from five machines up, unless one of three or more zones would get 3 |
+| `drop_voter` as a [demotion](../docs/operate/recovery.md#when-a-rebooted-majority-waits) | A dead voter's machine is silent, and two others remain. This waits for no repair that is under way |
+| `split` for size | A range has too many sensors, or too many rows. Only a very large line is cut, since its queries would then ask more nodes. In a cluster with cells, each line of 5,000 sensors gets a range to itself, so that no hot spot waits for a split |
+| `move` for peers | A range with few reads has voters in more than one [cell](../docs/internals/balancing.md#the-pool) |
+| `move` for relief | A node's memory or disk is nearly full, or its machine is nearly saturated and others are far quieter, or has long been [slow](../docs/internals/servers.md#slow-machines) |
+| `move` for load | A node has worked well above the mean for some seconds |
+| `move` for size | One node holds far more sensors and rows than another. This is how a new node takes its share |
+| `move` for packing | A small, cool range has a voter outside the pool, and the data has stopped growing. A clock keeper's machine is left at once |
+| `transfer_leader` | A node leads many more ranges than another voter, its virtual machine is kept waiting by its host, or a range with many read replicas has its leader on a busy machine, which makes every copy late |
+| `merge` | Two neighbours have long been cool, and together are cool and small enough. The smaller is first moved to the other's nodes. A cluster with cells merges only smaller lines, and only from 100 replicas a node |

@@ -64,3 +64,22 @@ The files were in memory, on a shared machine. There is one such time for a whol
 blocks, or a missed split, brings back the full comparison for that range. A time for each sensor would cure the first, at the cost of a
 want that lists them. Voters also pull before learners, a pull leaves a source as soon as that is suspected, and a node is not
 `/ready` while one of its voters lacks history, so that a rolling restart waits for it.
+
+## The rules in detail, as of 0.6.0
+
+### Catching up
+
+| A member that is behind by | Gets |
+| --- | --- |
+| Entries that the leader still has in memory (5% of the node's memory, up to 192 MiB) | Those entries |
+| More, or that has no data | A snapshot of rows and recent readings, of at most 4 ranges at a time on a node. It then answers reads of recent windows |
+| [Segments](../docs/internals/storage.md#segments) | The files that it lacks, at `shoal.repair_rate`. A learner becomes a voter only once it has them all |
+| [History of earlier releases](../docs/internals/storage.md#history-of-earlier-releases) | The blocks that it lacks, from a peer, at 48 MiB/s a node. Voters pull before learners, and a learner becomes a voter only once it has them all |
+
+A node applies the backlogs of two ranges at a time, or one for every four cores, and meanwhile reads those ranges elsewhere.
+The timeouts of a transfer grow with its slowest pieces, so a thin link only costs time.
+
+A voter that lacks such history follows the log, answers recent reads and votes, but **helps to commit
+nothing**. So the newest committed entry is always on a
+majority that holds everything, and the loss of any one disk loses nothing. The price is that the range is one
+replica short until the pull ends. If a second voter is down meanwhile, the range refuses. Its node is not `/ready`.

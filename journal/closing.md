@@ -241,3 +241,28 @@ Those errors were `53000`, so this is the likely cause of the `58000`s, and not 
 - Readers still wait for a disk if it stalls during an election, a change to the range or a pinned command. Commits across ranges pin one `Decide` each. That could yield too, if the coordinator took the stamp of the *answer* and `PendingFloor` left a margin.
 - The log writes zeros ahead of batches of up to 32 KiB, so it writes most bytes twice. With half the syncs, that may no longer repay itself.
 - The clock's rounds still have their own messages.
+
+## The rules in detail, as of 0.6.0
+
+### Stamps and the lead
+
+| Step | Rule |
+| --- | --- |
+| Write | The receiving node reads the clock, and sends that *floor* with the write. The leader raises it to what it has closed |
+| Stamp | When its entry is applied, the write gets `max(floor + 1, last, closed + 1)`. That depends on the log alone |
+| Close | The leader sends a *mark*: no entry after this index is stamped at or below that stamp. It counts once a majority holds it in memory, or at once if it passes no write and they hold one at most 50 ticks lower |
+| Acknowledge | The receiving node answers once the entry is synced on a [quorum](../docs/internals/replication.md#suspects), and the clock has reached the stamp |
+| Read at `T` | Any replica with `oldest <= T <= closed` answers alone. One that is behind asks its leader to close `T` |
+
+### When disks stall
+
+| Case | Rule |
+| --- | --- |
+| A new leader | Its first entry, the *opening*, logs the newest mark that any of a majority holds. It also closes 50 ticks beyond that, unless the old leader has answered |
+| A voter's process has restarted | It has forgotten nothing, since it keeps its marks [in `/dev/shm`](../docs/internals/formats/log.md#shared-memory) |
+| Its machine has rebooted | No mark is over 500 ticks above the clock, so its first read of the clock bounds those that it forgot. If neither the old leader nor a majority remembers, the opening closes that far |
+| Writes were in flight then | They may have been applied, so they keep their stamps, and the range refuses all stamps from those to that bound. A query that has returned nothing starts again, another statement gets `40001`, and an open snapshot `72000`. A copy that had passed such a write is rebuilt |
+| A change to the range | The marks are logged before it, and none is made until it is applied, so no new piece or member lacks one |
+| A command whose stamp counts elsewhere, such as the decision of a commit across ranges | No mark passes it |
+
+Readers wait for the last two, and for elections. So changes, such commands and handovers do not start while a majority's disks are stalled.

@@ -65,3 +65,26 @@ The `DELETE` of 810 million took 1.5 s. Table files went from 5,218 MB back to 4
 deleted beside a syncing log delayed it no more than nothing did. A traced run that deleted 405 million had no second above 24 ms, so the cause is not known.
 
 **What corrections cost when there are none.** In profiles of six nodes under `veltra`, the functions that test for layers and unwrap a write's terms had 0.07 s of 109.
+
+## The rules in detail, as of 0.6.0
+
+### Corrections
+
+Blocks never change. A sensor's own readings are its layer 0, and a [backfill](../docs/use/corrections.md) goes to a further **layer**: an ordinary series in a
+hidden table, with its own stamps, summaries, history and expiry. The writer first checks that the times are vacant, and the command acts only if nothing
+may have filled them since. So no replica needs history to apply it. Stored late readings go the same way, and an overwrite brings the tombstones of what it replaces. The command also names the stored readings that the writer left as they were. If any of these has changed, the writer starts again with all the device's readings. A leader spaces such commands out, to a third of its range's time.
+
+A `DELETE` has a replica turn its matches into **tombstones**: a stamped window on each layer, which ends at a reading that exists. Layers only gain newer
+readings, so a tombstone never removes a later write, however often its command is repeated. A sensor whose newest readings are deleted writes to a further
+layer until it passes them.
+
+A read of corrected times takes each layer's live stretches in turn and merges them. Other sensors and later times are read as usual. Once no snapshot shows deleted readings,
+the leader writes their segments again without them. It also has the range drop the dictionaries that no reading uses, and the sensors that have no reading left. Such a sensor keeps only its tombstones, on disk.
+Every ten minutes, each replica sets the deleted values in its memory to 0 and saves itself whole, and each node starts a new file of its log, so that the last can go.
+
+Once the readings of further layers are sealed, and 20 to 30 minutes old, the leader **flattens** them: it moves them to the segments of layer 0, and drops the layers and tombstones. The sensor is then read like any other.
+
+#### Rejected readings
+
+Rejected readings of one sensor that arrive together are stored as a **pack**: one key for up to 256 rows, compressed as a block is. Readers see rows,
+and a statement that changes one splits its pack around it. `shoal.backfill` deletes whole packs. A sensor that has one reading rejected in each request costs a key for each.

@@ -51,3 +51,23 @@ changes were checked in simulation only.
 On a machine with a load average near 90 on 32 cores, one full-scale run had 71 false alarms and 233
 elections on one node, and refused some requests for want of a majority. No answer was wrong. Patience
 stops stretching at 1 s, since past that a dead node would hold up its ranges beyond their deadlines.
+
+## The rules in detail, as of 0.6.0
+
+### Failover
+
+| Event | Response |
+| --- | --- |
+| A connection breaks | The peer is suspected at once |
+| A peer is silent, or says that it cannot hear | Suspected after 60 ms plus a round trip if they share a range that closes ahead or keeps a reader waiting, 400 ms if it is otherwise in use, and otherwise 3.5 s |
+| A leader is suspected | Its voters campaign in an agreed order, 32 ms apart. One that still hears the leader refuses |
+| Many readers wait for a leader that has been steady | A voter campaigns after 32 ms of silence, at most every 2 s |
+| A suspect returns within 2 s, or a peer nearly times out | Its time limit grows, up to 1 s, and then slowly shrinks. A steadier voter campaigns against it without waiting that long |
+| Hundreds of ranges are affected | A node holds 64 elections at once, and tries to replace 32 live leaders a second after the first 64. Ranges that are being read get more. No campaign or mark is repeated before its answer is due |
+| This node was stalled | That time counts against no peer |
+| A leader's disk or network is three times slower than a voter's, and over 20 ms | Leadership moves to that voter. For a disk, the range must just have committed quickly without it |
+| For 2 s a leader has reached fewer voters than another voter does | The same, and the balancer cannot move it back meanwhile |
+| A leader has had no majority for 2 s | It steps down. It refuses writes from the moment that it suspects the majority |
+| The node is told to stop | It hands over all leadership, and saves every range |
+
+A replica with a slow disk still applies and serves what the others have committed.

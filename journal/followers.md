@@ -60,3 +60,15 @@ In the second run on 287 machines, with 110 hubs, a steady hot spot was served, 
 | A voter's snapshot of 2.5 MB took 4 to 12 s, and a follower's under 0.2 s | Probably the export's turns behind reads, and a megabyte sent again to each child whenever a chunk was 250 ms late | The export takes no turns, makes 2 MiB in a step, and is sent again only after a second |
 
 These changes were tested in the simulation, which has no CPU to run out of. They were not enough: see [jumps](jumps.md).
+
+## The rules in detail, as of 0.6.0
+
+### Read replicas
+
+| Event | Response |
+| --- | --- |
+| A feeder dies, lags or is cut off | A copy whose readers have waited 25 ms for each level above it moves to a node that is ahead, with its subtree. Feeders keep 10 s of entries, so this takes no snapshot. A copy that gets nothing for 15 s is dropped |
+| A split | Every piece keeps the tree. Pieces that are not read go after a second |
+| A move | The leaving voter sends its subscribers to the others |
+| A merge | The copies are dropped, and loaded again if they are still wanted |
+| The node gains a replica of the same keys, or is short of memory | It drops the copy, or takes no more |

@@ -35,3 +35,17 @@ The seeded simulation gives each file to a bare majority, lets voters lag, and c
 - In a cluster of over three nodes, a restore writes each file to one node first, and its voters fetch it from there.
 
 None of these was timed. A seal no longer waits long for its slowest holder, or fails for one that the leader cannot reach.
+
+## The rules in detail, as of 0.6.0
+
+### Segments
+
+**Every voter has every file that its range names,** so history survives the same failures as the log:
+
+- A file is named only once a majority of the voters have it. The command is refused if the voters have changed since.
+- A replica fetches the files that it lacks, from any node that has them. Its node is not ready while a voter lacks one that some node has, or may have.
+- A learner becomes a voter only once it has them all. No change of voters leaves a majority that lacks one.
+
+Every five minutes, and sooner after a fault, the meta range's leader takes a **census**: it compares the files that nodes hold with those that ranges name. A copy on a node that is no voter is deleted once all the voters have theirs, and have read them through for that purpose. Copies of a file that is in a bucket wait likewise for its object to be read. If one voter has no room for a file, three copies stay.
+Once one of the ranges that share a file has written its part again, the census has the others do so too, since no deletion could reach that part. That waits for room, as a merge does. To learn which devices an object in a bucket has, the node reads its index once.
+A new file must be named by a deadline. One that no range names after that is deleted half an hour later, or at once if much room is to be gained. A node keeps those of its replicas that have no leader, or [another history](../docs/operate/recovery.md#two-histories). A node tests the disk of its copies every five seconds, and stops if that fails.

@@ -17,3 +17,10 @@ went again with the fourth.
 The third also crashed 3 of the 1,980 nodes. Where a start took over 200 ms, the clock's first round
 asked gossip for a route before gossip existed. The same first round had been sending every starting node
 to all five keepers, because relays were chosen only later.
+
+## The rules in detail, as of 0.6.0
+
+### Joining
+
+A restarted node greets its `--join` addresses, and does so again whenever it cannot reach some node. Above 128 nodes, it does so only if its address has changed or it is cut off. Each greeting passes on the addresses that both ends
+have learned, so a cluster comes back even if all its addresses have changed, in any order of starts.

@@ -136,3 +136,9 @@ An entry then takes up to two ticks to be known everywhere, so such a range has 
 
 I first meant a range to become prompt again when its readers had to wait. But they wait most when the machines are short of CPU, which is the worst time to send three times
 the frames. So it goes by the quickest round trip and sync, which load hardly changes.
+
+## The rules in detail, as of 0.6.0
+
+### Stamps and the lead
+
+Closing ahead takes about 60 reads a second. If the leader's other ranges already send marks, it takes 6, or one in 10 s for a range that is written only by posts. The reads of an `UPDATE` or a short transaction never start a lead.

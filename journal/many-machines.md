@@ -135,3 +135,30 @@ The audit found every reading. So the answer is quicker, but not under 100. In t
 - A write waits 100 ms on one-core machines.
 - Leadership follows stolen time, which changes within ten seconds: 72 machines made four or five transfers a second. What that gains by itself was not measured.
 - Ten times the load.
+
+## The rules in detail, as of 0.6.0
+
+### Gossip
+
+| | Up to 16 nodes | Larger |
+| --- | --- | --- |
+| Heartbeats go to | Every other, twice a second | Its two neighbours in each of three hash rings, once a second |
+| A silent neighbour is suspect after | 1.5 s | 3 s |
+
+False alarms stretch that time by up to 12 s. A suspect is dead after `--dead-after`. Failover does not
+wait for either: [replicas](../docs/internals/replication.md#failover) watch each other. A dead node is [demoted](../docs/operate/recovery.md#when-a-rebooted-majority-waits) if no dial of it has been taken or refused for as long.
+
+A node stops renewing its heartbeat, and so becomes suspect and then dead, if it hears nobody or has lost its links to half the members. Above 16 nodes it finds
+that out within a minute by polling up to 32 others, of which 24 lost ones are enough. It is live again once its links are back.
+
+A node that was cut off comes back suspecting sound nodes. Those suspicions count only if they stay unrefuted for 20 s.
+
+A heartbeat carries news of liveness, of nodes that wait for a missing one, and of loads that have changed by a quarter. That crosses 1,000 nodes in about 5 s. The other figures in `shoal.nodes` can be minutes old at that size.
+A node that is down is tried by about 16 others every four heartbeats.
+
+#### Connections
+
+A connection is made on first use, and closes after one to two minutes without traffic. Besides its neighbours in gossip, a quiet node connects only to three [servers](../docs/internals/servers.md) of each share.
+A server connects to its clock relays, a few other servers and the nodes that hold data. Those also connect to their ranges' other replicas.
+
+Nodes learn of ranges [mostly from replies](../docs/internals/routing.md#the-directory), and space their requests to the meta range so that it gets about 500 a second in all.

@@ -47,3 +47,27 @@ One batch takes 0.31 ms at 1 KiB and 0.43 ms at 32 KiB (`BenchmarkAppend`, ext4 
 other jobs were using). Overwriting a used file instead of appending cut a 25 KB sync from 0.55 to
 0.33 ms, and its CPU by a quarter, in a loop of 600. At full load all six logs take 0.2 core, so
 recycling files would save 0.05, and the lead hides the latency. I did not build it.
+
+## The rules in detail, as of 0.6.0
+
+### Disks that forget
+
+A machine that is restored with its memory may have synced nothing since, and yet have forgotten which stamps it closed. So a node that has stood still for a second with no `SIGCONT` to end it, or whose timer has missed over 0.1 s of its peers', gives up its leadership and allows for lost marks as after a reboot.
+
+If a range's saved data is missing or older than its log, only that replica is rebuilt, by a snapshot.
+
+### A majority that is gone for good
+
+`shoal recover` makes one surviving replica its range's only voter, with every write
+that it holds. Acknowledged writes that had not reached it are lost, and writes whose outcome was
+unknown may appear. It is refused if the range has a leader.
+
+- The command first claims every survivor, so two recoveries cannot interleave.
+- The survivor applies its log's writes, splits, merges and changes of members, as far as it can know them to be right. A range is revived only after a left neighbour that may absorb it.
+- A replica that missed a split is revived only for the keys of which no survivor has a newer replica. Its log's changes to the range are left out, since the first piece may live on.
+- A replica that is out of date may be the last, so its keys are kept, for recoveries alone, until a newer replica answers.
+- If a range has a majority but [lacks readings](../docs/operate/recovery.md#readings-that-no-replica-has), its replicas first stop acknowledging entries, so that the newest log has every acknowledged write.
+
+The revival is one save. It deletes the blocks that came ahead of the log, and gives up the history that no survivor has, with the range's hourly summaries. Generations, terms and
+replica ids leap by 1,024, so no message, copy or block of the lost history is taken for the new one's. A revived meta range also leaps over range ids, table ids and catalog versions,
+and starts an [era](../docs/internals/formats/peer.md#handshake), which shuts out every node of the lost history.

@@ -44,3 +44,15 @@ Four sensors with 26 million readings of 0.3.0 (201 MiB), on two of three nodes 
 - I wrapped a range's history for the host, and a type assertion then skipped the first check of 0.2.0's folders in silence. The voters' digests differed and nothing was sealed, so the new tests hung where they could have lost blocks.
 - I expected two of three nodes to migrate unaided. No earlier release leaves a life, so they count as rebooted, and wait for the third or for `shoal vouch`.
   Comparing the anchor's time with the machine's boot would spare that, but a restored machine with a slow clock would pass.
+
+## The rules in detail, as of 0.6.0
+
+### History of earlier releases
+
+Releases up to 0.3.0 kept history in Pebble, as blocks on every voter. The [migration](../docs/operate/upgrading.md#stopping-all-nodes), in `internal/server/migrate`, ends that before the node serves clients.
+A sensor's first seal takes all its blocks, about 32 MiB at a time, and Pebble then frees them. Merging the new files takes extra disk for some minutes, which can triple a small history.
+A range keeps its voters until it is sealed. One that catches up by a snapshot pulls the blocks that it lacks from a peer.
+
+A replica checks the blocks that it has pulled against their hourly summaries, and so does the first start on a folder of 0.2.0 or earlier. One that lacks some has a **hole**, and seals nothing.
+Summaries prove nothing after a retention or a correction, so such a range is *doubted*. Either way the migration asks the other voters in turn, until one is sure of its blocks or all have answered.
+It waits for a silent voter until an operator gives that up. Only an operator gives up blocks that all voters lack.

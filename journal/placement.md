@@ -59,3 +59,20 @@ With 200 local nodes of two threads each on 32 cores, under full `veltra`:
 
 A holder cost about 0.15 of a core whatever it held. The guess that idle threads were spinning was wrong, as the last row shows. What
 is left is wake-ups: 153 nodes with no data took 8 cores, or 0.4 ms for each query that they passed on, a third of it in system calls.
+
+## The rules in detail, as of 0.6.0
+
+### The pool
+
+A repair replaces only the lost voter. While over a ninth of the nodes are silent, as when a zone is lost, no range changes cells, and the next cell takes the lost voters. A zone that returns takes its voters back into their own cells at once, and elsewhere after 30 s, at ten a minute for each core, or more if they have under 10,000 sensors.
+
+The largest of three needs sets the size of the pool. Each leaves room to lose a zone:
+
+| Need | Is met by |
+| --- | --- |
+| Size | One core for every 70,000 sensors |
+| Space | About a third of a node's memory for data, and of its disk |
+| Load | About a third of a machine's CPU for its replicas and their packets |
+
+The pool takes cells in the order that their machines joined, without the machines of the clock's keepers, or above 128 nodes those of the meta range. It shrinks only once it is two and a half times too large.
+A voter goes outside it only to a zone that it lacks, or when no node in it can take a repair. A smaller cluster uses all its nodes.

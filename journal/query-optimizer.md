@@ -59,3 +59,26 @@ agreed in one run; `go test` runs 600.
 | `NOT IN` saw a NULL that a filter had removed | The comparison with PostgreSQL |
 
 The last shows the limit of this test: both forms share the operators, so it checks rules and not semantics.
+
+## The rules in detail, as of 0.6.0
+
+### What runs at the replicas
+
+A query takes one round to the replicas, plus one for each small table, each branch of a `UNION`, and each
+subquery or side of a join that is not co-located. A correlated aggregate that is matched by `=` is one such
+side, unless the outer rows are sorted, limited or of one device. Any other correlated subquery that is not co-located takes a round for
+each distinct outer value, and such a `LATERAL` takes one for each row. Rounds follow one another, and all read the
+same snapshot.
+
+### Queries that are computed once
+
+| Query | Runs |
+| --- | --- |
+| Gives the same rows each time, or is used once, or is `NOT MATERIALIZED` | As a part of each query that uses it |
+| Can differ only in float aggregates of one table, grouped by the device and by more than names, such as a bucket | The same. If two uses need such an aggregate, it reads single readings and not [summaries](../docs/internals/queries.md#summaries), so that their digits agree |
+| Can differ otherwise, and is used again | Once, in rounds of its own. The receiving node holds its rows, except those that every use rules out by a plain comparison of the same column. If it reads one table, those columns may differ |
+| `AS MATERIALIZED` | The same, and no condition from outside is tested within it |
+| A `WITH` query or a subquery with a volatile function | Once, or once for each outer row if it refers to one. In the `FROM` of a subquery that runs for each row it runs with that, unless that is an `EXISTS` or a `LATERAL` that only joins or filters it |
+
+A join with held rows is not co-located: they are sent along, and do not choose the devices to read. If there is a row for each reading or
+bucket, the join runs at the receiving node.

@@ -89,3 +89,11 @@ minute of history, in place of 60. It now needs a label with the date in it.
 
 Branches of a `UNION` and untied subqueries still take their rounds one after another. Running them together would save waiting and no CPU,
 and needs goroutines within a tree. `Combine` still only joins results end to end; an aggregate's are a few rows a node.
+
+## The rules in detail, as of 0.6.0
+
+### Which devices are read
+
+So `now() - ts < interval '1 hour'` and `ts::date = current_date` are as fast as `ts > ...`. Within four days of a
+clock change, or when months are added to `ts`, such a condition reads a few more days and tests each reading.
+In a `WHERE` that compares times of readings, `clock_timestamp()` is read once, when the statement starts.

@@ -121,3 +121,19 @@ Restarts there took 1.8 to 4.7 s, with the other work. In one of the VM's three 
 Everything was a method of `Host`, and most took a replica first. The node's state now lies in parts that each own some of it, and what concerns one range is a method of the replica, or of its
 elector, proposer or closer. That left 61 on `Host`. The parts still point back to it, since they share its steps and its time; interfaces between them would have had one implementation each. The change was
 made by a script, and twelve seeds of the simulation gave the same 14,000 events before and after.
+
+## The rules in detail, as of 0.6.0
+
+### Changes to a range
+
+| Change | Steps |
+| --- | --- |
+| Split | One entry makes all the pieces, which inherit the members, `closed`, `last` and `oldest` |
+| Move | Add a learner, send it a snapshot, swap it with the old voter in a joint configuration, and remove that voter. A learner is promoted once it is caught up, has kept pace for about 6 s, or follows at all in place of a dead voter. One whose node is down for 10 s, or that gains nothing for 15 s, is dropped |
+| Merge | The left range begins, the right one locks itself, every right replica syncs that, and the left commits with the higher `closed`, `last` and `oldest`. Both must have the same voters, none of them down or slow, and no other members |
+| Aborted merge | After 0.5 s, or once a member is suspected, the left range aborts. Only then does the right one unlock. While locked, it takes no writes and answers no fresh reads |
+
+A removed replica is deleted when it learns of its removal from the log, a peer or the directory. Its
+id is never used again. If it holds a split that it has not applied, it first finds out from a peer
+whether that was committed, and keeps the new pieces. So does a replica that is sent a snapshot. The right side
+of a merge stays until its left neighbour has no more need of it, and takes no snapshot while the merge may still commit.

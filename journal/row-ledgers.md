@@ -60,3 +60,27 @@ Loading a group once for all who wait, and the quicker skipping of columns, were
 - The fleet's worst 20 devices were thought to need their limit before the join. With the sides kept, the join is a small part: a device costs about 60 ns in all, over a third of it for its summary.
   The slow figure probably came from a thrashing row cache, so no rule was added.
 - Skipping a text through a copy of the reader took a quarter of a cold read's time. Cutting the bytes directly takes a tenth or less.
+
+## The rules in detail, as of 0.6.0
+
+### Rows
+
+A row is one Pebble key, whose value holds the versions that some snapshot may still need, and at
+most one undecided change. Once the older versions pass a kilobyte they spill to a key of their own, so an update
+never copies more than that of them. Changes stay in memory until the range's next save. Memory also lists the requests that have records, which spares a commit's first attempt a search of the disk.
+
+A small command can make rows of thousands of times its size, and a committed one must be applied. So once a node's unsaved rows pass a tenth of its
+memory, or 512 MiB, a range writes its own to disk **ahead** of its save, with undo records. A start puts back what those hold, and then replays the log.
+
+Queries read rows from a cache, which has a **ledger** for each table and group. The applier hands the ledger each changed row, with its stamp and the columns that differ.
+Readers add the columns that they ask for, and the sides of joins: filtered, counted and ready to be matched. A side is kept once two queries of one plan have asked with the same values.
+
+Each of these has a stamp, and is right at any other for the devices that have not changed in between, or only in other columns. A reader patches the rest from the ledger's rows,
+so a change costs one query one device's work. A ledger lists up to 256 changes, and older snapshots read the disk.
+
+Columns are evicted before sides. Those that joins read are loaded in the background, for the devices that have sensors, into up to half of the cache.
+A table that is too large for the cache is streamed from disk. A read by key searches the cache if that has its columns, and otherwise seeks on disk.
+
+A table with a [feed](../docs/use/changes.md) has a **log**: hidden rows under the same devices, by stamp, with each row before and after. The applier writes it with the change, so it goes wherever its range does.
+Readings are logged as compressed packs, from the command that tells the range to. Applying a deletion cannot read history, so the replica that works out its tombstones lists their readings in them, and a range that logs takes none without.
+A group remembers which of its devices have logged lately, so a reader that is up to date visits only those. Each leader deletes expired entries by ordinary commits.

@@ -65,3 +65,10 @@ which took that long to work off. A node that has seen the clock without a major
 There is no default `statement_timeout`. Any figure would break some backup or report, and a long statement now costs the others little and ends with its client. Idle
 transactions do get one, as they hold memory and give nothing. A timer for each statement was avoided: one goroutine looks at the open sessions ten times a second, and asks the
 kernel whether a client has hung up only for a statement that has run that long.
+
+## The rules in detail, as of 0.6.0
+
+### The CPU cap
+
+While other processes fill the machine, a node that answers many cheap queries and reads its messages over 2 ms late limits the cores of queries that cost over 4 ms.
+Those keep at least an eighth of the cores, and as much as the cheap ones take.

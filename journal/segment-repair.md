@@ -89,3 +89,26 @@ The shares alone explain the rate. The buffers were not timed apart, and one pai
 
 With all of `veltra`, 32 cores, one disk and 10 GiB, three runs at `02fbb176` gave 785, 694 and 755 MiB/s, with a p99 of 19, 28 and 15 ms. The second had the most starved host, and 20 ms while calm.
 That rate counts from the first finished file, when others are nearly done, and so can pass the limit. From the drain to the last copy it was 683, 658 and 678.
+
+## The rules in detail, as of 0.6.0
+
+### Damage
+
+Pebble checksums its blocks and its log. Files in `recent/` and snapshots have
+a CRC-32C for each megabyte, and segments one for each 4 KiB. Damage to Pebble's manifest can look like an older
+state, so commits are numbered, and a gap is found at start. Besides the checks on every read, a
+background scrub reads all of Pebble's data at about 3 MiB a second and segments at 16, and rests an hour between passes. It begins within a minute of a start, at a random place. It reads `recent/` every hour.
+
+**Damage** is a failed checksum, a missing file, or a read that the disk refuses again and again while it reads new files back. A disk that fails those too, or is read-only, counts as absent: reads fail, and a node that cannot go on waits for it. Nothing damaged is served. Data or a command that
+only makes no sense is not damage: it is the same on every replica, so it fails its request with `XX000`, and nothing else.
+
+| Damage to | Costs |
+| --- | --- |
+| A file in `recent/`, while the node runs | A save of that range, from memory |
+| The same, found at a start | That replica. It keeps its files until a peer's snapshot replaces it |
+| Rows in Pebble | A rescue, and the replicas that have rows in the damaged block, or in the table if its index is damaged. [Device indexes](../docs/internals/formats/storage.md#device-indexes) say which those may be |
+| A segment | That copy, which is fetched again. Copies that are all damaged, in different places, mend each other |
+| History that is still in Pebble | A rescue, and a [hole](../docs/internals/storage.md#history-of-earlier-releases) in each replica that may have had some of it |
+| Pebble's log or manifest | A rescue of what the tables hold. Replicas that had saved since are rebuilt |
+| The ranges' records in Pebble | A rescue from their spares. Records, rows, blocks and spares never share a table that this release wrote |
+| Both the records and their spares | All the node's replicas. `data/` is set aside whole |

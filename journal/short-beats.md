@@ -101,3 +101,12 @@ Variants took turns of 3 s within one run. A is `control-room` and B is `scripts
 | --- | --- |
 | `TestNodesComeToBeatTogetherAndShareTheirSyncs`, `TestTheLeadFollowsWhatReadersNeedUpToItsLimit` | The same limits, for a beat in place of a tick |
 | `TestAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWithout` | The slow voter hears nothing from the one that is rolled back. With the new timing it had become a witness, and the range rightly refused |
+
+## The rules in detail, as of 0.6.0
+
+### Stamps and the lead
+
+Beats follow the node's [tempo](../docs/internals/clock.md#tempo), and are at least 16 ms apart on a node with one core, over eight peers or round trips over 2 ms. Margins over 16 ms, or over 64 ranges that close ahead, stretch that up to 48.
+A limit under 12 ms gives beats of 4 ms, for about a fifth more CPU. A range whose clients wait for 20 changes to rows a second closes every 2 ms.
+A short lead does not hide a failover: when a leader goes silent, its ranges' readers wait 30 to 60 ms. An idle range sends only one check of its membership every 30 s.
+Timers run at ticks of 16 ms. On a node with hundreds of replicas, one that has nothing to time takes only every seventh.

@@ -89,3 +89,46 @@ Seeds 223 to 489 catch those of a seal's cut and inputs and of a barrier's versi
 
 A seed costs about 95 ms of one core. On ten cores it first cost 230 ms, because the heap is so small that the
 collector ran all the time, so the test raises `GOGC`.
+
+## The rules in detail, as of 0.6.0
+
+### A run
+
+For four simulated seconds, gateways write and resend readings, transactions append to rows, readers read random spans in every way, and operators split, merge and move ranges.
+Most runs have a hot spot, which makes trees of read replicas. `TestCorrections` adds deletions and backfills, `TestSeals` the sealing, merging and deleting of segments, `TestAdoptions` a restore, and `TestPosts` posts that share beats. `TestBarriers` locks a table as `TRUNCATE` does.
+
+`TestSeedsOfInterruptedCommits` aims its faults at the last steps of commits across ranges, and abandons one until its records have expired and are swept.
+
+Faults overlap, and some are aimed at the first milliseconds of a change.
+
+| Kind | Faults |
+| --- | --- |
+| Process | Kills and power cuts of any subset, stops, pauses, and absences long enough to need snapshots. A kill drops every unsynced write, and a power cut shared memory too, which ends the node's life |
+| Network | Loss, delay, reordering, duplication, isolation, one-way and random partitions, a slow node |
+| Time | A timer that freezes or runs at 0.3 to 10 times, a wall clock a day off |
+| Disk | Slow syncs, a stall of all disks, late saves, failures, and up to three empty or rolled-back disks, each once the cluster has healed |
+| Control | The meta range down, the clock's keepers replaced, an upgrade that is finalized during the run |
+
+A whole machine is rolled back while all nodes that could expose it are silent, and hears only from those that missed the same time. `TestRollbacks` does that twice in every run.
+Before an upgrade is finalized, a volume is rolled back only while its peers can be reached. An operator vouches for a node only if it waits for one that has lost its disk for good.
+
+### What is checked
+
+Then the faults end, and the cluster has 30 s to write to every device and read everything back. It then has as long
+to heal: every range with at least three complete voters, none of them suspect, and no change under way, and every keeper answering.
+
+- The clients' record is strictly serializable. Every write appends to a list, so the last read gives each list's order, and the check looks for a cycle. It uses no stamps.
+- An acknowledged write is there once, a refused one never, and any other whole or not at all.
+- Each read is answered for each of its devices once, in order if asked.
+- Each snapshot shows exactly the writes stamped at or below it, unless the range now refuses its stamp, and has the catalog of that moment.
+- A write gets one stamp on all replicas, above all that was closed, and storage is used by its contract.
+- Every majority of a range's voters has each segment that it names.
+- After every save, two disks hold the whole history of each device, unless the cluster is still healing from a loss.
+- No replica meets a second history.
+- No loop runs without waiting.
+- Each `58000` comes within 2 s, from a node that was not paused and whose timer ran true.
+
+#### Scripted cases
+
+The package's other tests aim at one thing each, such as the loss of any node (reads under 100 ms, writes under 1 s), a dead coordinator or an old disk.
+Their times are simulated, so their limits hold on a loaded machine too.

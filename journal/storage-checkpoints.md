@@ -134,3 +134,14 @@ backward scan of history stopped after one block.
 To see whether the tests can fail, I removed eight safeguards in turn. Six removals were caught. Dropping the
 checkpoint's sync changed nothing, because closing that kind of file syncs it too. Dropping the fold before a peer
 serves history went unnoticed, and now has a test of its own.
+
+## The rules in detail, as of 0.6.0
+
+### Saving and recovery
+
+A save writes a range's recent readings to a *checkpoint*, a new file in `recent/`. For most groups of devices that is an **increment**: only the readings since the last save, with references to the older files.
+A group is written whole if it has a new device or sensor name, or some of its new readings have left memory. All are written whole once the files are over 32 or have about doubled in size. The save then commits that file's number, the changed rows and the replica's state to Pebble in one synced batch. It runs
+in the background. After a crash, a node loads each range's files, makes the increments into blocks again,
+and replays the Raft log from the saved state.
+
+The ranges that a split or merge makes share the old ones' checkpoints, rows and segments.

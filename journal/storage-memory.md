@@ -142,3 +142,30 @@ scan of history and every append of an unknown name consults. That is not built.
 
 A group costs devices times sensor names, so one whose devices share few names is split until that product
 is small.
+
+## The rules in detail, as of 0.6.0
+
+### Sizing and limits
+
+| What | Amount |
+| --- | --- |
+| Checkpoints of such a sensor | 0.7 to 1.5 KB on disk, and about 7 bytes written for each reading. A start loads them in 1 to 10 µs |
+| An idle sensor in memory | About 140 bytes, or 1.9 KB if no neighbour shares its name |
+| A segment that a node names and holds | 300 bytes of heap, 80 in a snapshot, and 15 µs at a start. A line has one a day |
+
+| What | Amount |
+| --- | --- |
+| Tombstones that readers have decoded | About 250 bytes a sensor and 40 a tombstone, in a cache of a tenth of the node's memory, up to 256 MiB |
+
+| What | Amount |
+| --- | --- |
+| Pebble's block cache | 3% of the node's memory, up to 64 MiB |
+| Cache of sensors' newest sealed readings | A tenth of the node's [memory](../docs/operate/isolation.md#memory), and at least 128 MiB. One sensor may have 32 KiB, or a sixty-fourth of the cache for its last two hours |
+| Index by time | As much as that cache. Where it is complete, 6 to 12 bytes a reading of three decimals, and about twice that at full precision |
+| Indexes and summaries of segments | One and a half times that cache. A day of one sensor name takes 0.2 KB a device, and 0.1 more for each hour that is read |
+
+A window that reaches further back than memory does costs about 3 µs a sensor for each edge in a segment that no sheet has, in place of 0.1. Once such reads have cost as much as caching would, its readings and those after it are cached. An hour then takes 1.6 KB and 0.2 µs a sensor, and eight hours 0.8 µs. A window that starts
+earlier does not fit, for a sensor that reports every 4.8 s. From the index, a summary costs 0.02 to 0.05 µs a sensor, whatever the window.
+
+Where the kernel gives transparent huge pages on request, as most do, a node keeps up to 16 MiB of them ready for its heap to grow into.
+In a virtual machine, that spares queries a fifth of their CPU.

@@ -94,3 +94,28 @@ Writing takes 64 to 73 ns a reading, where the [segments' entry](segments.md) ha
 4. A chart that totals could serve is never cut into batches, even where its segments have none: before finalizing, and for old files in a bucket, which are not written again. It then takes one core in place of up to eight.
 5. First and last values, conditions on values, and buckets under 5 s or off their grid still decode.
 6. The full fleet, three nodes and a real bucket were not measured, and `shoal torture` has no line that is dense enough for totals.
+
+## The rules in detail, as of 0.6.0
+
+### Summaries
+
+Devices that the query does not tell apart are a *class*, and are added up before any row is made. So a chart of a line's
+models takes a row for each bucket and model, and none for each device. That needs summaries, and joins
+on the device key alone. On a busy line, summaries come from an [index by time](../docs/internals/storage.md#the-index-by-time).
+A plant's lines of under 48 devices are read together, as one line.
+
+### Segments
+
+A window takes the widest summaries that fit its buckets, and decodes about 128 readings of each sensor at either edge:
+
+| Summary | Of | Serves |
+| --- | --- | --- |
+| Days and hours | One sensor. Hours are stored and cached an hour at a time | Any aggregate that blocks do |
+| Cells | One sensor's 5 minutes, a day side by side. They are a minute for a fast sensor, and up to an hour for a slow one | Charts by device |
+| Totals | A *run* of up to 128 neighbours, by 5 seconds and by 1, 5, 15 and 60 minutes | A line's chart, without visiting its devices. A line that is read often leaves windows of under 4 hours to the index |
+| Totals by class, in memory | The same for each model, or for what a split or filter leaves of a run. They are made from cells | Charts by a joined column |
+| Sheets, in memory | Each of a run's devices in one window, with the readings of the minute or so in which it starts | Joins and top tens, whose windows slide. A column takes the index instead once it is read several times a second |
+
+Cells and totals have counts, sums, extremes and spreads, and take an eighth of a file. First and last values in buckets of under an hour, and buckets that cut cells, come from the readings.
+Where a deletion or a late reading cuts a run, those neighbours are read one by one. Spare cores make the sheets of a line's next runs. Readers that miss the same table or sheet wait for the first, and on Linux one that waits for the disk gives up its core.
+The leader writes the segments of releases up to 0.5.0 again with these summaries, newest first, while every member has room for a quarter as much as the leader's node holds. Those in a bucket stay as they are.

@@ -66,3 +66,36 @@ I also deleted the rule that a node with a stopped replica keeps its others. Cho
 ## What is left
 
 `rejoin.go` and `secure.go` serve clusters at version 6, and go when no release needs that. After a false `shoal vouch`, `diverge.go` stops a replica that meets the other history.
+
+## The rules in detail, as of 0.6.0
+
+### Suspects
+
+| Rule | Reason |
+| --- | --- |
+| Votes, acknowledgements and answers to marks say whether their sender is suspect | Only the sender knows its present life |
+| Some voters are a *quorum* if those that are not suspect are a majority, or if the absent ones and one more are no majority | Any two quorums then share a voter that has forgotten nothing |
+| Elections, commits and marks need a quorum, in both halves of a joint configuration. Voters change only through those | A suspect may have forgotten a vote as well as an entry |
+| A suspect is cleared when it applies a committed entry that names its life, and never by a timeout. The leader proposes that entry as soon as it hears of the life | The member then holds all that it helped to commit, and no answer from an earlier life can decide anything |
+| A suspect candidate gets no second vote from one voter in one term | It may have led that term already |
+| The pieces of a split inherit the lives, a merged range keeps the left side's, and a new member is suspect until its life is recorded | A split or a snapshot can make a replica that the disk has forgotten |
+| A voter in a new epoch counts as a suspect that agrees, unless it has given its replica up. The others must still be a majority | A range whose machines all return serves unaided, even if one disk was old |
+
+| Voters | A quorum |
+| --- | --- |
+| One or two | All |
+| Three | Two that are not suspect, or all three |
+| Five | Three that are not suspect, or any four |
+
+A peer that exposes a rollback later still starts a new epoch, so the node then rebuilds its replicas though they were cleared.
+Raft itself is unchanged. The host holds back the votes of suspects, and releases Raft's commits only once they have a quorum.
+A range with a majority and no quorum [waits](../docs/operate/recovery.md#when-a-rebooted-majority-waits), and refuses with `58000`. It tells its suspects so, since they may be too far behind to know.
+
+### Before an upgrade is finalized
+
+Release 0.5.0 knows no lives. A range records them once its leader knows of cluster version 7, in an entry that names all members that are up. Until then, and in an image from before then, a weaker check applies:
+
+- After a reboot, a replica asks the other voters where their logs end. It helps nobody to lead or commit until those that have answered would be a quorum with it, and then nobody with a shorter log to lead. A voter that has since been removed can mislead it.
+- A node of 0.5.0 gives up that wait after 10 s. So a write is answered only once it is on all of three voters, or four of five, or else a majority has logged its commit. Its holder can then always tell that it was lost.
+
+Finalizing is refused while a replica has stopped with a history of its own.

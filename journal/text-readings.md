@@ -28,3 +28,10 @@ is bad in every batch: the fix would have made old installations lose good data.
 
 **Not solved.** Two readings in one microsecond with one value are noticed only within a request. Across requests they look like a retry, and telling
 them apart means storing nanoseconds.
+
+## The rules in detail, as of 0.6.0
+
+### Text
+
+After a deletion, or a restore that brings one, the leader reads the sensor's codes until it has met every text. Those that it never meets are emptied, in two commands. The first closes the newest dictionary if it has one of them,
+so that no write can use the code again. The leader then reads once more, and the second empties what is still unused. If the sensor was corrected meanwhile, it tries again later.

@@ -77,3 +77,18 @@ So only a lone thread hands over. A jam doubles the threads, and they stay for 2
 | One thread up to 0.75 cores | 2.86 cores against 2.90, on a slow host |
 | Read clients every 4 ms | 2.86 against 2.90, and p50 rose by 1 ms. Posts keep the clock's rounds going anyway |
 | A thread outside Go for the log's five calls, which would never wake the monitor | Not built. It might save 5% at light load, and would go around the file system that the fault tests use |
+
+## The rules in detail, as of 0.6.0
+
+### Threads and garbage collection
+
+A busy node runs on as few threads as keep its queues short, since waking an idle thread costs CPU. It checks every 10 ms, and doubles them if a message would have waited for 8 ms.
+The metric `go_sched_gomaxprocs_threads` shows the number.
+
+The node starts each garbage collection well before Go would, so that no query or Raft message has to help with it. Meanwhile
+the costliest tasks wait, and so does a user with very many costly ones. Setting `GOGC` gives the timing back to Go.
+
+#### What cannot yield
+
+Parsing a statement, calling a function on one value, and sorting a large batch of rows for the disk run to their end.
+Large statements are therefore parsed on all cores but one. On a node with one core, Go interrupts such a step every 10 ms.

@@ -96,3 +96,31 @@ A profile of those first seconds had three causes, which [a later entry](cold-hi
 - Followers pull history in several widening rounds, and each round lists every block that they hold already. That was 19%.
 - With windows of hours, each edge comes up seldom, so the index takes thousands of reads to fill, and until then they are plain ones. Building sixteen neighbouring steps
   from one decoded block would warm it sooner. That was only reasoned.
+
+## The rules in detail, as of 0.6.0
+
+### The index by time
+
+When a sensor name of a group is read again and again, its readers build an **index** that has the devices side by side.
+It is made of pages, each for a fixed stretch of time:
+
+| Page | Holds | Serves |
+| --- | --- | --- |
+| Step | The readings of a *step*, in time order and compressed. A step has four to eight readings of each sensor | An edge that slides with the clock |
+| Stretch | The same for 16 steps, built in one pass over the blocks | Windows that start and end anywhere |
+| Slot | Each device's summary of 1, 4, 16 or more steps, or of all steps from one on | The middle of a window, by device or by a joined column |
+| Bucket | A summary for each of some buckets and each class of devices, such as a model | Charts whose bucket width is asked for repeatedly |
+| Front | The readings of an eighth of a step, and each device's summary of all later ones | Windows that slide with the clock and run to the present |
+| Buffer | Each device's summary of a part of the buffer | Windows that hold all of that part, or none |
+
+A read covers its window with the widest pages that fit, and reads the blocks where none does. A page is built once it is missed three times within a few seconds, so the index
+grows only where it pays. It is dropped a minute after its last use, or sooner when memory is short.
+
+A line that is often read by the same classes, such as its models, also gets a *timeline*: up to a million recent readings of one sensor name, in time order,
+under each class's summaries. It answers any window or chart without visiting the devices. Each read first adds the readings that its snapshot has gained.
+If the line is too long for that, or its classes keep changing, sliding windows merge the front pages of each 16 groups by class, about once a second.
+
+Pages hold data, not answers. Every query also reads the buffer, or its pages, up to the snapshot's stamp. When the buffer is compressed into
+blocks, the pages that have gained readings are dropped and built again, also after a backlog. A page is used only
+where it lies wholly within the window, the retention and what the snapshot may see. Nothing is subtracted, and spreads are
+measured from one of the values, so large and nearly equal values keep their digits.
