@@ -10,6 +10,7 @@
 | The run starved itself | `go test ./...` on 32 cores, beside other work, reached a load of 200, and two scenarios of `shoal torture` failed. All sixteen passed on five shared cores when four ran at a time | `.ci/test-all` gives each package four cores. Beside similar work the load peaked at 133, and everything passed |
 | The disk stalls | A probe synced 100 bytes five times a second. In an hour it saw syncs of 1.3, 1.7, 1.4, 4.4, 2.8 and 1.3 s, while builds and other clusters shared the disk | In CI, real node processes keep their files in `/dev/shm`. Those tests only kill processes, so they never saw what a sync does |
 | A wait ran out while its own process stood still | Stopping the tests' processes for 1 to 3 s, every 5 s or so | Waits for the clock, the meta range, a proposal, a login and an audit record leave out a pause of up to 5 s |
+| A recovery took a node that had just started for one that is down | Its test failed in one run of six on crowded cores, and in none of ten with the remedy | The survey tries again after the transport's pause between dials |
 | The harness repeated a post of readings that had expired meanwhile | The starved run | Each attempt makes new ones |
 | The differential test overloads a slow machine | One of 17,314 queries got `53000`, with about a third of the CPU that it asks for | Such a query is asked once more, alone |
 

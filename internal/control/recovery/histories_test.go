@@ -152,3 +152,18 @@ func TestAfterAFalseVouchANodeStopsIfAnotherHasItsID(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// The node that surveys has just failed to reach the other, and would not dial it again yet.
+func TestARecoveryWaitsAMomentForANodeThatIsStarting(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3)
+	network := operatorsNetwork(t, c)
+	for range 5 {
+		c.Kill(2)
+		c.Await(0, "0", "SELECT count(*) FROM work_orders")
+		c.Restart(2)
+		if _, err := recovery.Send(t.Context(), network, c.Node(0).Addresses().Peer, recovery.Order{}); strings.Contains(fmt.Sprint(err), "does not answer") {
+			t.Fatal(err)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -289,7 +290,12 @@ func (s service) ask(ctx context.Context, node meta.Node, named []topology.NodeI
 		return holdings{}, nil
 	}
 	held, err := transport.CallValue[holdings](ctx, s.transport, node.ID, kindSurvey, question{s.claim, named})
-	switch lost := slices.Contains(named, node.ID); {
+	lost := slices.Contains(named, node.ID)
+	// One that has just started is dialed again only after a pause.
+	for tries := 0; !lost && errors.Is(err, transport.ErrNotSent) && tries < 2 && wait.Sleep(ctx, transport.MaxRedialPause); tries++ {
+		held, err = transport.CallValue[holdings](ctx, s.transport, node.ID, kindSurvey, question{s.claim, named})
+	}
+	switch {
 	case lost && err == nil:
 		return held, sqlstate.Errorf(pgerrcode.ObjectInUse, "node %d is running, so it is not lost", node.ID)
 	case !lost && err != nil:

@@ -33,7 +33,8 @@ func laneOf(kind Kind) lane {
 // back ends the pause by dialling us.
 const (
 	minRedialPause = 10 * time.Millisecond
-	maxRedialPause = 250 * time.Millisecond
+	// MaxRedialPause is the longest that a peer is not dialed after a failure.
+	MaxRedialPause = 250 * time.Millisecond
 )
 
 // peer holds the links on which this node sends to another. When two nodes dial
@@ -121,7 +122,7 @@ func (p *peer) dial(l *link, address string) {
 		t.config.Logger.Debug("dial failed", "error", err)
 		t.noteCertificate(err)
 		p.mu.Lock()
-		p.redialPause = min(max(2*p.redialPause, minRedialPause), maxRedialPause)
+		p.redialPause = min(max(2*p.redialPause, minRedialPause), MaxRedialPause)
 		p.address, p.dialFailure, p.redialAt = "", err, time.Now().Add(p.redialPause)
 		p.triesLearned = address != p.learned
 		if _, p.unanswered = errors.AsType[unansweredError](err); !p.unanswered {
