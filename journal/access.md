@@ -30,3 +30,21 @@ The log is in the meta range, as the events are. Logins and denials have their o
 
 An entry is written after its statement, and before the reply. So an acknowledged change is in the log unless the meta range took over 250 ms and the node then died.
 A node that dies between a commit and its entry leaves none. A writer can push out old changes by truncating thousands of times; the node's own log has those too.
+
+## The rules in detail, as of 0.6.0
+
+### Connections
+
+A node takes up to 10,000 SQL sessions. Connections that have not logged in yet have separate, bounded places, so they cannot use up
+files or memory, or end a session.
+
+| Port | Places before login: the least of 4,096 and these | Clients that have logged in |
+| --- | --- | --- |
+| SQL | A 16th of the limit on open files; one for each 512 KiB of the budget | 10,000. Further logins get `53300` |
+| HTTP | A 32nd; one for each 2 MiB, but at least 256 | 10,000, and one for each 512 KiB of the budget. Further requests are served, and their connections then closed |
+| Peer | A 32nd; one for each 8 MiB, but at least 256 | Any number |
+
+When those places are full, a new connection replaces one that is over 10 s old, or else waits while logins are moving. If they are silent or keep failing,
+it replaces the oldest from the busiest address, once that has had 2 s. That time shrinks to 50 ms, so during a flood a slow client may have to connect again.
+
+Part of the limit on open files is kept for storage and peers. A limit of 1,024 allows 392 SQL sessions, and 20,000 allows all 10,000. The systemd unit sets 65,536.

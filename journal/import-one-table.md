@@ -72,3 +72,13 @@ No black-box case of the earlier bugs relied on what was removed.
 | `TestADoubtfulFileCostsOnlyItself`, `TestBytesAfterAWholeGzipFileCostNoReading`, and the tests of batches | A refusal now saves nothing of any file | `TestARefusedFileLeavesTheOthersUnsaved`, `long_test.go` |
 | Eleven titles, two decimal marks and one offset that loaded | They are refused, with the flag | The same cases expect the refusal |
 | `08:00-10:00` before `10:00-11:00`, and `08:00-08:30` before `08:00-09:00`, both after a `T` | These are offsets by ISO 8601, and are now read so. Spans of equal length, or with no `T`, are still refused | None |
+
+## The rules in detail, as of 0.6.0
+
+### A file is one table
+
+A row that could be a reading with no time, such as `,Auto`, or `,1.5 bar` with no plain unit beside it, is not taken for units, unless it has a label such as `Unit` in place of the time.
+
+### Other tables
+
+A title that the table could hold as a row needs `--header-line`, unless a blank row follows it and it leaves the last column empty or has one cell.

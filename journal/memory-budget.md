@@ -53,3 +53,39 @@ finds no room. That lies under Pebble, the log and the clock alike, as a file sy
 One full disk refuses nothing: its range has a majority without it, and refusing would turn one machine's fault into an outage.
 
 On a 1.5 GB tmpfs that `cat /dev/zero` filled under three nodes, no read failed. The nodes drew 16 MB, and had it back a minute later, once their logs were cut.
+
+## The rules in detail, as of 0.6.0
+
+### Memory
+
+`--memory 8GiB` sets a node's budget, which must be at least 256 MiB. Without it the budget is what the node holds, plus half of what its machine and
+its cgroups have free beyond a tenth of their size. That is measured again every few seconds, so a node that is alone can grow to nearly
+the whole machine, and nodes that share one need not know of each other. Under `ulimit -d` or `-v`, the budget is at most three quarters of what the limit leaves for data. Each thread's stack takes `ulimit -s` of either, and reserved addresses about 1.5 GiB of `-v`. The limit must leave room for the least budget.
+
+Data, work and caches share 70% of the budget. The rest is room for the garbage collector, the program and the cache of Pebble, which stores the rows.
+
+| Use | Is | Gets |
+| --- | --- | --- |
+| Data | Sensors, recent rows, read replicas and Raft logs | What it needs. It is measured after each collection |
+| Work | Queries, results, statements with their plans and arguments, portals, cursors, long lines of `COPY`, unsaved changes, HTTP writes (*posts*), and queues for peers | What data leaves, and at least 15% |
+| Caches | Blocks, indexes by time, and rows | What is left, and at least 2% |
+
+Work reserves memory as it grows. The first 64 KiB of each reservation are free, so a small query is never refused. One user can hold at most twice what
+then stays free, so the first gets two thirds, and some is always left for the next.
+A message takes 4 times its size, and a statement 8 times more while it is parsed. So on a node of 1 GiB, one statement can have about 38 MiB. A long `INSERT ... VALUES` is parsed a row at a time.
+
+### When a range takes no new sensors
+
+- A sensor counts as known if its device is, and a neighbouring device has a sensor of that name.
+- A known sensor whose newest readings were deleted needs a further layer. It gets the first, and counts as new if it needs another.
+- Only the leader consults the budget. So replicas cannot disagree, and a node starts on its own data whatever `--memory` says.
+
+### Disk
+
+A full disk must still take small writes, for the cluster clock, elections and the deletions that make room. So each node allocates a reserve in its data folder:
+64 MiB and a sixteenth of its data, up to 1 GiB and a sixteenth of the disk. Nodes with little data in a cluster of over 32 keep less. A write that finds no room frees a piece of it, and is tried again.
+A sync is never skipped, and one that fails is never retried.
+
+A disk is *full* when it has less than 5% or 1 GiB free, whichever is less, and from when it draws on its reserve until that is whole again.
+Data that is still to be saved counts as written. A disk is also full while a compaction waits for room.
+A node with a full disk keeps no read replicas. A device's readings of over 4 MiB in one request need seven times their size free, beyond a tenth of the disk or 2 GiB.

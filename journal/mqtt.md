@@ -92,3 +92,9 @@ Knowing repeats, deferring lines and following each Sparkplug status were timed 
 | --- | --- | --- |
 | JSON | 418, 390, 378 | 391, 403, 347 |
 | Sparkplug | 269, 283, 335 | 255, 254, 294 |
+
+## The rules in detail, as of 0.6.0
+
+### The session
+
+NATS withholds messages for its `ack_wait`, so there an old filter stays, and is saved, until a message of QoS 1 that was left unacknowledged has come again.

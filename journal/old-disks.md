@@ -71,3 +71,7 @@ unknown may appear. It is refused if the range has a leader.
 The revival is one save. It deletes the blocks that came ahead of the log, and gives up the history that no survivor has, with the range's hourly summaries. Generations, terms and
 replica ids leap by 1,024, so no message, copy or block of the lost history is taken for the new one's. A revived meta range also leaps over range ids, table ids and catalog versions,
 and starts an [era](../docs/internals/formats/peer.md#handshake), which shuts out every node of the lost history.
+
+### When a majority is gone for good
+
+After a pause of 2 s or more, a node looks for it for up to 0.5 s before it acknowledges rows or readings.

@@ -322,3 +322,26 @@ Every file stayed where it was. The counts are of the calls of `violated`.
 | `TestATokenMayVanishUnderADropOnlyAfterAnotherWasInDoubt` | `stories_test.go` | `stories_test.go` |
 | `TestPromisesHold` | `torture_test.go` | `torture_test.go` |
 | `TestPromisesHoldWithHistoryInABucketThatFails` | `torture_test.go` | `torture_test.go` |
+
+## The rules in detail, as of 0.6.0
+
+### shoal torture
+
+| Scenario | Does, under load |
+| --- | --- |
+| `kill-all` | Kills one node, then all, and restarts only a majority |
+| `reboots` | Kills each node in turn and takes its `/dev/shm`, then all, and then restarts only a majority, which must refuse until `shoal vouch` |
+| `lost-majority` | Pauses, then kills, two voters of one range |
+| `old-disk` | A and B commit while C is cut off; A goes down; B returns from an older copy. Nothing may be served until A returns |
+| `old-volume` | The same, with no sync marker, and a copy that only C's memory of B can expose |
+| `empty-disk` | Empties each node's folder in turn |
+| `catch-up` | A voter returns over a slow network, and another loses its disk as soon as the first has helped it to commit |
+| `overload` | Floods three one-core nodes. They may refuse, but must answer rightly and recover |
+| `wall-clock` | Steps each node's clock a day forward and back, then restarts one that is cut off and has a wrong clock |
+| `backup` | Backs up while ranges change and readings are corrected, and restores into a smaller cluster |
+| `upgrade` | Restarts each node in turn with the program of `--upgrade-to`, goes back, upgrades again and finalizes |
+| `minority` | One fault at a time, drains included. Only the troubled node may refuse |
+| `hubs` | The same on 19 nodes, where each fault strikes a server while tables, users and tokens change |
+| `standing` | The same, with [standing copies](../docs/internals/servers.md#standing-copies) |
+| `random` | Up to three faults at once, from 20 ms to 4 s long |
+| `repair` | `random`, with nodes declared dead after 1 s |

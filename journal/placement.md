@@ -76,3 +76,14 @@ The largest of three needs sets the size of the pool. Each leaves room to lose a
 
 The pool takes cells in the order that their machines joined, without the machines of the clock's keepers, or above 128 nodes those of the meta range. It shrinks only once it is two and a half times too large.
 A voter goes outside it only to a zone that it lacks, or when no node in it can take a repair. A smaller cluster uses all its nodes.
+
+### One region
+
+These medians, in ms, are for nine nodes of release 0.3.0 on one machine, with delays between its network namespaces.
+
+| Round trips between three zones | Query | Post | `UPDATE` |
+| --- | --- | --- | --- |
+| None | 2 | 4 | 8 |
+| 10 to 20 ms | 37 to 50 | 42 to 69 | 78 to 99 |
+| 60 to 150 ms | 183 to 261 | 216 to 306 | 366 to 570 |
+| None, with the client 100 ms away | 104 | 106 | 109 |
