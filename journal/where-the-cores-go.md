@@ -127,3 +127,20 @@ Six cores were left, so this is 0.3 of `veltra`, with the earlier build just bef
 | Other | 0.06 | 0.08 | 0.03 |
 | **All** | **2.4** | **2.7** | **1.4** |
 | Query p50, p99; write p99 | 6.3, 14; 60 | 4.1, 11; 30 | |
+
+At full size, the two builds ran in turn on the 32-core EPYC, with one client and the command of [performance.md](../docs/reference/performance.md#the-main-job). The later one has that day's other changes too. No answer was wrong, and no query failed.
+
+| | `e40e609f` | `05f77eed` | Target |
+| --- | --- | --- | --- |
+| Seconds that the cores waited for the host | 51, 4, 4 | 9, 22, 24 | |
+| `veltra`: query p50 | 4.51, 4.35, 4.38 | 2.64, 2.66, 2.58 | 2.6 |
+| Query p99 in the worst 10 s | 11.1, 9.4, 9.8 | 7.3, 7.7, 7.2 | 10 |
+| Write p99 | 26.9, 23.8, 24.8 | **20.5, 21.0, 20.5** | 13 |
+| Cores | 7.8, 7.0, 7.0 | **7.4, 7.9, 7.0** | 5.5 |
+| A fifth: query p50 | 3.9, 3.9, 3.8 | 2.2, 2.2, 2.2 | |
+| A fifth: write p99 | 22.5, 24.3, 33 | 19.3, 18.9, 19.2 | |
+| A fifth: cores | 2.6, 2.3, 2.0 | **3.1, 3.1, 2.8** | 1.8 |
+| `control-room`, once: query p50, p99; cores | 4.5, 12.2; 7.9 | 2.8, 9.3; 8.2 | |
+| `ragged`, once | 4.5, 9.7; 7.4 | 3.1, 10.2; 8.1 | |
+
+One run with `shoal.lead` at 100 ms had a p50 of 4.4 and 7.2 cores, so it saved less than the turns had shown. Separate runs differ by more than that saving.
