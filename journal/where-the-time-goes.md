@@ -8,7 +8,8 @@ The main job is `veltra` with `--pool --faults` and a sudden jump every 15 s, wi
 1. Do the recorder and the scripts work from end to end? 30 one-core machines can tell.
 2. On the most one-core machines that can be had, where does the time go, calm and through each fault? Do servers beat hubs there? Cold links, thousands of members and hundreds of servers exist only at that size.
 3. What do statements wait for at five times the load, on 36 four-core machines?
-4. Do the fixes end the collapse, and does the first load finish? One share's voters and servers have the same work on 129 machines at a fifth of the fleet.
+4. Do the fixes end the collapse, and does the first load finish? Under 257 machines have no cold links, and at half the fleet their voters and servers have the same work.
+5. Do 72 four-core machines hold ten times the load, and 108 through the loss of a zone?
 
 ## How it was measured
 
