@@ -119,3 +119,39 @@ Torture then found `now()` 111 ms behind, on a node that had restarted and heard
 clock was placed at the earliest time that fitted, which is a whole delay early when the answer is the slow leg. I first suspected that a query had
 been given a reading older than itself, since a fresh reading cannot lag. But `SELECT now()` took no reading at all. It now does, and a keeper that
 has only answered slowly counts as agreeing with the best known one unless its answers rule that out (8c5a680).
+
+## The rules in detail, as of 0.6.0
+
+### Keepers
+
+| Event | Effect |
+| --- | --- |
+| A keeper is slow, paused or cut off | One read is about 2 ms late, and later ones use the others |
+| Its timer runs fast | The clock runs as fast |
+| Its disk stalls for over 1 s | It stays at its ceiling, and readers use the others. If most stall, the clock stands still: reads go on, and writes wait |
+| Its process restarts | It is absent until the clock has passed its ceiling, 1.5 s at most |
+| It begins a new [life](../docs/internals/membership.md#lives), as at a reboot | It also answers no reader and no seal until it and the keepers that it has not heard are no majority, or an operator [vouches for it](../docs/operate/recovery.md#when-a-rebooted-majority-waits). It takes over their highest value, and any seal |
+| Its disk is an old copy | It is absent until a majority of other keepers, or all of them, have told it their values |
+| Most keepers have lost their records | Once all have answered, the clock leaps 2^38 ticks, over eight years' worth, past the highest stamp that they or their nodes' replicas hold. Open snapshots end with `72000` |
+| It is draining, or has been silent for about 4 s | It is replaced, if there is another machine |
+| Its machine has been silent for `--dead-after`, and there is no other | Three keepers become two until it returns |
+
+A starting node also pushes the clock to the highest stamp in its replicas. One that is no keeper may have been rolled back to before it was one. A read in its new life shows that there is no such later set.
+
+To replace keepers, the meta range's leader records its intent, durably seals a majority of the old
+set, and commits the new set with their highest value. Each of them must report its seal twice, so that none can have forgotten it before the others had it. Reads wait for those few syncs. It begins only if every newcomer and a majority of the new set answer, and any later
+leader finishes it. Above 64 nodes, a change that only spreads them better waits two minutes.
+
+### Reads
+
+Pushes are rare, because keepers show their counters in steps of 16 ticks and pass on what the others hold. A node whose write waits for a stamp in between sends it along once it is due. Where rounds are slow, nodes send only every eighth stamp.
+
+A round serves all the requests that arrived before it. While all of a node's clients are waiting, rounds pause only for a long line of statements.
+Without a [timetable](../docs/internals/clock.md#relays), most rounds ask only the quickest majority. If one is late, the next asks every keeper. A node with twelve unanswered rounds slows to 20 a second, or to four below a relay.
+
+The catalog's version travels with the counter under the same rule. So a statement sees every
+change to tables, users and settings that was acknowledged before it, without asking the meta range.
+
+**A snapshot's catalog is the catalog as of its stamp.** Each keeper also tells from which stamp it has had its version, and a read
+returns only a stamp and a version that a majority have had together. So of any two reads, the one with the newer version never has
+the lower stamp. A node keeps its last 64 versions, so that a snapshot can take exactly that of its read.

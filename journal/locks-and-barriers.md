@@ -76,3 +76,26 @@ The case of `TestAWriteBehindALockHasOneDeadlineForAllItsOutages` that outwaited
 | The two tests of how discarded changes were read; those of fences and seals in `router/txn` and the simulation; `TestAFenceMeetsOthersIntentsOnItsTable` | Their mechanisms are gone. `TestBarriers` takes the place of `TestFences`, with the same seeds and faults. The tests of time limits stay, with the same limits |
 | `TestARestoreDestroysNoWriteThatFollowsItsCheck` | It now writes after each of the two checks |
 | Three clashes in `TestDefinitionsThatClashAreAConflict`, and the model of interleaved sessions | The other session now waits. The model also demands that no write to a locked table commits |
+
+## The rules in detail, as of 0.6.0
+
+### DROP and TRUNCATE
+
+1. The statement locks the table in the catalog, under a lease of 10 s that its node renews.
+2. Earlier commits may still be on their way, each with its version of the catalog. So a `Barrier` raises the lowest version that the table's ranges accept. A commit that is refused reads the catalog again.
+3. The statement waits until the table's intents are settled.
+
+Readings pass the barrier, but are not acknowledged if their table is locked by the time that they are visible.
+
+#### Indexes and foreign keys
+
+An index's entries are rows of a hidden table, which `sql/rules` adds to the same commit. Two rows with one unique value therefore conflict over one entry.
+A commit that gives a row a parent writes the parent's entry again, and expects only its value. One that deletes the parent expects the entry's stamp too, and so fails if a child has come since it looked.
+A change of rules takes the lock and the barrier above. An index is then filled in batches, each committed with its rows as they are.
+
+#### Contended rows
+
+Commits take a busy row oldest first, and a request keeps its age through all its attempts. A small write that has met a rival and tried for 100 ms joins a queue for each of its rows, as does a large one after three conflicts,
+and the leader turns younger commits away. The queues are only in the leader's memory, and no outcome depends on them.
+
+A commit that meets a younger one's intent aborts it, unless that is [pending](../docs/internals/routing.md#interrupted-commits) or has committed. Otherwise it waits up to 500 ms, and then settles the other.

@@ -76,3 +76,9 @@ A statement that locks a table is one of many steps, as a `TRUNCATE` is. By read
 | Every message is a script, whose statements each have their own waits | The test of different serial `INSERT`s | A short message's waits no longer add up, so it loses its 2 s |
 
 Neither was kept. The rows of [two outages](bugs/a-recovered-range-put-off-anothers-refusal.md) and of [slow syncs](bugs/a-saved-write-waited-a-second-too-long-for-the-clock.md) were bugs: those requests met their trouble early, and did not count it.
+
+## The rules in detail, as of 0.6.0
+
+### Errors
+
+A range that has failed a read is asked again in a call of its own, so that no scan of another delays its reply. So is one for each other set of missing voters, and a replica that has waited 200 ms in vain for a range says so before it scans others. A read in key order waits for a range only once it has reached it.

@@ -100,3 +100,35 @@ At 1,000 nodes it was the retries. When three holders of a range fell behind, ea
 second for 2.6 queries, the holders spent their time on packets, and Raft never caught up. Probes are now paced
 for each peer, light reads are not canceled, and a replica holds a read longer as the trouble ages instead of
 being polled. In the simulation a read of a stuck range went from 60 messages to 15.
+
+## The rules in detail, as of 0.6.0
+
+### Choosing a replica
+
+A read works in rounds. In each, the `Chooser` names the best node that has not been tried for some keys. When none is left, the next round begins after a pause.
+
+A *light* read, which is a dashboard's usual kind, goes to the first of these that exists:
+
+1. The node's own copy.
+2. A server's [standing copy](../docs/internals/servers.md#standing-copies).
+3. The replica with the lowest recent delay and load, favouring the node's own zone.
+
+A *heavy* read, of the whole fleet or a long window, uses a local read replica or is spread over all replicas. A streamed result has one request in flight, in key order.
+
+Two kinds of read prefer the leader. One is of a range that [closes on demand](../docs/internals/replication.md#stamps-and-the-lead), since any other replica would have to ask the leader.
+The other reads over 15 minutes of many devices, so that only one replica caches that history. Past 125 of those a second, a node spreads them again.
+
+### Slow, dead and lagging nodes
+
+| Event | Response |
+| --- | --- |
+| A replica has not closed the stamp | It asks its leader to close it, and holds the read, since another replica is seldom further ahead |
+| A light request takes three times the usual delay, plus twice its usual work | It is hedged: another replica is asked too. If that wins, the first node is avoided for up to 2 s |
+| A request is quiet for 30 ms | The node is probed. One that says it is working is waited for, however long it takes |
+| A probe is answered slowly | Heavy reads, which are not hedged, go to quicker replicas |
+| A probe goes unanswered for 30 ms, or the connection breaks | Another node is asked, and this one gets only probes until it answers |
+| A replica's storage fails | Another is asked. An internal error reaches the client only if two replicas give it, or the only one |
+
+Trouble must not multiply messages, so a node has one **retry budget** for all its retries, hedges and probes. Ten first attempts pay for
+one, and following a split, a move or a new leader counts as a first attempt. A request that finds the budget empty waits, or ends with `53000` if an overloaded node
+refused it. `shoal_router_denied_total` counts these.

@@ -102,3 +102,20 @@ It had been 28 to 42 ms, against 0.5.0's 9 to 13, and I blamed the longer rounds
 
 So the builds are alike, and the figure depends on what else the victim does. About 110 of the slow queries are its own clients', which wait 30 ms before they go elsewhere.
 The worst cases followed other voters' cuts by 5 to 10 s. Those lasted only 1.5 s, and so counted as false alarms, which by the code turn off the hasty election for about ten seconds.
+
+## The rules in detail, as of 0.6.0
+
+### Tempo
+
+Rounds and [beats](../docs/internals/replication.md#stamps-and-the-lead) cost packets, syncs and wake-ups however little they carry. So each node chooses their *tempo* once a second. `shoal_clock_round_seconds` shows it.
+
+| Tempo | When | Round, ms | Beat, ms |
+| --- | --- | --- | --- |
+| Idle | The node uses under 0.2 cores, and half of its machine is idle | 2 | 4 |
+| Usual | Otherwise, and in a cluster with servers. The slowest while `shoal.lead` is under 30 ms | 2 | 8 |
+| Brisk | 400 requests a second | 2 | 8 |
+| Busy | Also, anyone uses 60% of the machine's cores, or `shoal.lead` is at least 100 ms | 4 | 8 |
+| Full | The same at 85% | 8 | 32 |
+
+From Brisk on, a *patient* client's posts and commits in one range wait for the beat, and their replies for another packet. A client is patient unless it sends each request within about 8 ms of the last answer.
+One that does keeps rounds of 2 ms for its posts and commits, and those of the next quicker tempo for its queries.

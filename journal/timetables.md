@@ -48,3 +48,13 @@ One cause was found by reading. Readers back off while the keepers are sealed, a
 - That relays could each choose a period from their own round trips. Their departures then drifted into clumps, which cost 4 at 1,000 machines.
 - That a mean of each relay's trips would do. After one outage it kept sound relays out for many seconds, so it now falls at once.
 - That a late round could go to all four relays. At the start, that alone kept them full.
+
+## The rules in detail, as of 0.6.0
+
+### Relays
+
+Where packets are costly, each relay keeps a *timetable*, so that a read pauses once and not at each level. Its rounds leave at a fixed period and go to all keepers, so it waits for no slow one.
+The period grows with the number of relays, which bounds the keepers' load: a millisecond for each on one-core machines 2.5 ms apart, and less on larger or nearer ones. Relays take turns within it.
+
+A server learns the timetables of up to four relays from their answers, and asks just in time for the next departure. If that answer is a few milliseconds late, it asks the next, and leaves the first out until it has answered.
+If all are silent for four times the usual wait, it asks the keepers. Above 128 nodes only two servers of a zone do that, for the others. A timetable only chooses when to ask: a relay still answers with a round that it sent after the question came.

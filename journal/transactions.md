@@ -56,3 +56,10 @@ through one iterator, and stopped keeping old values. The million-row `DELETE` t
 on a heavily shared machine. The likely cause is the collector: the rows are a gigabyte of small objects with pointers, in the statement, the unsaved
 chains and the index of intents, and each cycle marks for 0.5 to 1 s of CPU, about once a second. The cure would be to keep them as
 encoded bytes. It was not built.
+
+## The rules in detail, as of 0.6.0
+
+### Interrupted commits
+
+A reader that meets an intent reads the record at its own stamp. No record means that the change is not visible. Once a pending one is 50 ms old, the reader asks the meta range.
+For a disputed one it proposes only that the commit lie above its stamp, or after 4 s to abort.
