@@ -205,13 +205,18 @@ func askAll(t testing.TB, url string, queries []query) []answer {
 	}
 	must(t, group.Wait())
 	// The others may have overloaded a small machine. A query that is refused when it runs alone keeps that as its answer.
+	refused, mostRefused := 0, max(5, len(queries)/1000)
 	for i, a := range answers {
 		if slices.Contains(a.lines, "ERROR "+pgerrcode.InsufficientResources) {
+			refused++
 			t.Logf("%s is asked alone, after: %s", queries[i].origin, a.message)
 			var err error
 			answers[i], err = ask(t.Context(), connect(t, url), queries[i])
 			must(t, err)
 		}
+	}
+	if refused > mostRefused {
+		t.Errorf("%d of %d queries were refused for lack of resources, and at most %d may be", refused, len(queries), mostRefused)
 	}
 	return answers
 }
