@@ -18,6 +18,31 @@ The package `bridge` has what `shoal mqtt` knew of payloads and of posting. `sho
 | Deferred lines | An offset for each message | Nothing is committed while any wait. It costs only repeats |
 | Sparkplug | Decode it | It needs a host that asks for births, which Kafka cannot carry |
 
+## Two records that get one time
+
+Equal readings with no time were dropped as repeats if their records shared a millisecond and were not neighbours in one partition. A time has ten spare bits, which cannot hold a topic, a partition and an offset, and a commit's 4 KiB cannot hold which times are taken. Only the last option was built.
+
+| Option | Against it |
+| --- | --- |
+| A partition's time never goes back | Two producers that linger would squash each other's samples into microseconds, and one fast clock would move every later reading. It does nothing across partitions |
+| Reject what goes back | That is much of any partition with two producers |
+| Count the recent milliseconds in the commit | A slow clock is outside any window. It does nothing across partitions |
+| A share of each millisecond for each partition | The count of partitions and topics changes, and a replay would then give other times |
+| Claim a sensor for its first partition | Adding partitions would reject the moved devices for ever |
+| The cluster keeps repeats as rejected | Each replay would bury the true cases |
+| **A receipt: the line also names its record, as a text** | It costs a text for each line. But it has no state, moves no time, and a replay repeats it exactly |
+
+The second reading is accounted for, and not saved. Trying the next microsecond after a receipt's conflict would save it, and would need the receipts posted first.
+A receipt is named as its line's other fields are, so it misses one sensor that two producers spell differently, as `sensor=a value=1` and `a=1`. One for each device would conflict whenever two of its sensors share a millisecond in two partitions, and one for each field would double every record.
+A record with no timestamp got the time of reading, so a replay doubled it. Its untimed readings are now refused.
+
+`-bench Consumer/untimed -benchtime 1000000x` on 2 cores, alternately, in thousands of readings a second. Bytes and memory were not measured.
+
+| Readings in a record | Before | With receipts |
+| --- | --- | --- |
+| 1 | 372, 483, 330 | 114, 182, 130 |
+| 10 | 562, 489, 552 | 495, 439, 560 |
+
 ## Figures
 
 One goroutine decoded a JSON record with one reading in 3.5 µs on busy cores, which allows 290,000 a second. So up to four lanes decode, by key, and their lines make one post.

@@ -54,13 +54,17 @@ func (f *JSONFormat) addFields(s *scope, text string, fields []member) {
 		reason, f.doubts[d.reason] = d.reason, cmp.Or(f.doubts[d.reason], d)
 	}
 	fields = keepOnly(fields, func(each *member) bool { return f.checkField(s, each, reason, nanos) })
+	var receipt []byte
+	if s.nanos == 0 || f.m.CountsFromArrival {
+		receipt = f.m.Receipt
+	}
 	if !other.isOfName() {
-		f.addLines(&s.names, s.quality, fields, reason, nanos)
+		f.addLines(&s.names, s.quality, fields, receipt, reason, nanos)
 		return
 	}
 	for i, names := 0, s.names; i < len(fields); i++ {
 		names[SensorName], fields[i].key = s.labelledName(fields[i].key), "value"
-		f.addLines(&names, s.quality, fields[i:i+1], reason, nanos)
+		f.addLines(&names, s.quality, fields[i:i+1], receipt, reason, nanos)
 	}
 }
 
@@ -114,7 +118,7 @@ func (f *JSONFormat) checkField(s *scope, field *member, reason doubtReason, nan
 	return false
 }
 
-func (f *JSONFormat) addLines(names *[4]string, status string, values []member, reason doubtReason, nanos int64) {
+func (f *JSONFormat) addLines(names *[4]string, status string, values []member, receipt []byte, reason doubtReason, nanos int64) {
 	// A table may take a numeric quality for the status of its line, so each line has it.
 	code := -1
 	if len(values) > lineFields {
@@ -129,7 +133,7 @@ func (f *JSONFormat) addLines(names *[4]string, status string, values []member, 
 		if code >= 0 && code/lineFields != from/lineFields {
 			line = append(values[code].appendField(line), ',')
 		}
-		f.out.Lines = AppendTime(line[:len(line)-1], nanos)
+		f.out.Lines = AppendTime(append(line[:len(line)-1], receipt...), nanos)
 	}
 }
 

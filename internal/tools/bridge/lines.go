@@ -17,7 +17,7 @@ import (
 )
 
 // ErrRetained refuses readings that have no time.
-var ErrRetained = errors.New("the message is retained and has no timestamp, so its time is not known")
+var ErrRetained = errors.New("a reading has no timestamp, and the message is retained or unstamped, so its time is not known")
 
 // CheckName fails for a name that line protocol cannot spell, or that is too long.
 func CheckName(name string) error {
@@ -132,7 +132,7 @@ func (f LineFormat) appendEntry(out *Batch, m *Message, entry []byte, names *[4]
 	case m.Retained:
 		return ErrRetained
 	default:
-		out.Lines = AppendTime(append(out.Lines, entry[keyEnd:]...), m.Arrived)
+		out.Lines = AppendTime(append(append(out.Lines, entry[keyEnd:]...), m.Receipt...), m.Arrived)
 	}
 	if length, whole := lineproto.EntryLength(out.Lines[start:]); !whole || start+length != len(out.Lines) {
 		return errors.New("a string is not closed")

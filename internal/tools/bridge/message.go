@@ -21,12 +21,15 @@ type Message struct {
 	Topic   string
 	Payload []byte
 	Source  *Source
-	// Retained says that it was published at some unknown time.
+	// Retained says that it was published at some unknown time, as an unstamped record of Kafka was too.
 	Retained bool
 	// Arrived is the time of readings that have none, in Unix nanoseconds. It is a whole microsecond.
 	Arrived int64
 	// CountsFromArrival is set by a Decoder that has made other times of Arrived.
 	CountsFromArrival bool
+	// Receipt is empty, or a comma and a field that no other message has. It joins each line whose time is made of Arrived.
+	// If two messages get one time, the cluster then keeps a conflict, even where their readings are equal.
+	Receipt []byte
 }
 
 // Source holds the names of a topic's readings. Those that the topic does not give are the defaults, and may be empty.

@@ -108,12 +108,8 @@ func TestDeferredLinesHoldBackTheCommitAndNoOtherReading(t *testing.T) {
 	r.expect(everything, "p/l/d a 1 2", "q/l/d a 0 1")
 }
 
-func TestRecordsWithNoTimeAreStoredOnceWhereverReadingResumes(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1, 1)
-	stop := r.start()
-	r.send(record("p/l/d", `{"a": 1}`), record("p/l/d", `{"a": 2}`))
-	r.awaitCommitted(2)
+// commitLoss returns a switch that makes the brokers drop commits, which leaves what a kill would.
+func (r *rig) commitLoss() *atomic.Bool {
 	var losesCommits atomic.Bool
 	r.brokers.ControlKey(kmsg.OffsetCommit.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
 		if !losesCommits.Load() {
@@ -122,6 +118,16 @@ func TestRecordsWithNoTimeAreStoredOnceWhereverReadingResumes(t *testing.T) {
 		r.brokers.KeepControl()
 		return request.ResponseKind(), nil, true
 	})
+	return &losesCommits
+}
+
+func TestRecordsWithNoTimeAreStoredOnceWhereverReadingResumes(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	stop := r.start()
+	r.send(record("p/l/d", `{"a": 1}`), record("p/l/d", `{"a": 2}`))
+	r.awaitCommitted(2)
+	losesCommits := r.commitLoss()
 	losesCommits.Store(true)
 	r.send(record("p/l/d", `{"a": 3}`))
 	r.await(func() bool { return r.rows("SELECT count(*)::text FROM readings") == "3" })

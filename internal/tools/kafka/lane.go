@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"shoal/internal/tools/bridge"
 )
@@ -18,6 +22,8 @@ type lane struct {
 	// records are those of the current round, and out what they have made.
 	records []*arrival
 	out     bridge.Batch
+	// receipt is that of the record which is being decoded.
+	receipt []byte
 }
 
 func (c *consumer) newLane() *lane {
@@ -50,7 +56,12 @@ func (l *lane) decodeAll(ctx context.Context) error {
 func (l *lane) decode(a *arrival) {
 	l.out.Counts.Messages++
 	refused := len(l.out.Refused)
-	m := bridge.Message{Topic: a.Topic, Payload: withoutSchemaID(a.Value), Source: l.sources.of(a.Record), Arrived: a.nanos()}
+	l.receipt = appendReceipt(l.receipt[:0], a.Record)
+	m := bridge.Message{Topic: a.Topic, Payload: withoutSchemaID(a.Value), Source: l.sources.of(a.Record), Arrived: a.nanos(), Receipt: l.receipt}
+	if !isStamped(a.Record) {
+		// The present time helps to read a value's own. A reading that got it would be doubled by a replay.
+		m.Retained, m.Arrived = true, time.Now().Truncate(time.Microsecond).UnixNano()
+	}
 	if m.Source != nil {
 		l.decoder.Decode(&m, &l.out)
 	} else if len(m.Payload) > 0 {
@@ -59,6 +70,13 @@ func (l *lane) decode(a *arrival) {
 	for i := refused; i < len(l.out.Refused); i++ {
 		l.out.Refused[i].Reason += fmt.Sprintf(" (partition %d, offset %d)", a.Partition, a.Offset)
 	}
+}
+
+// appendReceipt spells a bridge.Message's Receipt. A topic's name has nothing to escape.
+func appendReceipt(dst []byte, record *kgo.Record) []byte {
+	dst = append(append(dst, `,kafka_record="`...), record.Topic...)
+	dst = strconv.AppendInt(append(dst, '/'), int64(record.Partition), 10)
+	return append(strconv.AppendInt(append(dst, '/'), record.Offset, 10), '"')
 }
 
 // withoutSchemaID takes off what a schema registry's serializer puts before JSON: a zero and four bytes.

@@ -51,16 +51,18 @@ type position struct {
 	millis, ahead int64
 }
 
-// nanos is the time of the last record's readings that have none. Records of one millisecond stay apart, and in order.
+// nanos is the time of the last record's readings that have none. Consecutive records of one millisecond stay apart, and in order.
 func (p position) nanos() int64 {
 	return p.millis*int64(time.Millisecond) + p.ahead*int64(time.Microsecond)
 }
 
+// isStamped reports whether its producer or broker gave a record a timestamp.
+func isStamped(record *kgo.Record) bool { return record.Timestamp.UnixMilli() >= 0 }
+
 func (p *partition) advance(record *kgo.Record) position {
 	next := position{partition: p, next: record.Offset + 1, epoch: record.LeaderEpoch, millis: min(record.Timestamp.UnixMilli(), latestMillis)}
-	if next.millis < 0 {
-		// Its producer gave it no timestamp.
-		next.millis = time.Now().UnixMilli()
+	if !isStamped(record) {
+		next.millis = p.read.millis
 	}
 	// The client goes back if a broker has lost records.
 	if next.millis >= p.read.millis && record.Offset >= p.read.next {
