@@ -10,6 +10,7 @@ The main job is `veltra` with `--pool --faults` and a sudden jump every 15 s, wi
 3. What do statements wait for at five times the load, on 36 four-core machines?
 4. Do the fixes end the collapse, and does the first load finish? Under 257 machines have no cold links, and at half the fleet their voters and servers have the same work.
 5. Do 72 four-core machines hold ten times the load, and 108 through the loss of a zone?
+6. Do the twelve four-core machines that the guide recommends still hold `veltra` through each fault?
 
 ## How it was measured
 
