@@ -1,7 +1,8 @@
 # Where the time goes
 
 The main job is `veltra` with `--pool --faults` and a sudden jump every 15 s, with two minutes preloaded. Times are in ms unless marked.
-**No more than 500 machines could be had:** 492 with one core and four nodes each, in three zones, and eight generators.
+**No more than 500 machines could be had:** about 490 with one core and four nodes each, in three zones, and six or eight generators.
+Each figure is from one run. The hosts differ so much that runs compare only within a set of machines.
 
 ## The questions
 
@@ -14,7 +15,7 @@ The main job is `veltra` with `--pool --faults` and a sudden jump every 15 s, wi
 
 ## How it was measured
 
-A patch wrote a weighted sample of all statements with their waits, since `shoal.slow_statements` keeps only 30 of each node at this size. A recorder on each machine read `/proc` every second, each node's metrics every ten, and how late a real-time thread woke.
+[A patch](attempts/trace-statements.patch) wrote a weighted sample of all statements with their waits, since `shoal.slow_statements` keeps only 30 of each node at this size. A recorder on each machine read `/proc` every second, each node's metrics every ten, and how late a real-time thread woke.
 
 Packets pass through a tunnel that uses the machine's own core. **A machine is full at about 70%:** beyond that its host holds it for 25 ms at a time, which shows as 30% stolen.
 
@@ -86,9 +87,11 @@ The servers then read the voters, and copied from them again, which kept them fu
 
 The meta range's voters had 3,700 connections each, and also held a cell of 30 ranges. That cell had no majority for minutes, and the balancer split its ranges further.
 
-### Two faults of the generator
+### Three faults of the generator
 
-A pool pinged a node anew every 50 ms for each query that hung: 27,700 pings a second, each a read of the clock. It now does so once.
+A pool pinged a node anew every 50 ms for each query that hung: 27,700 pings a second, each a read of the clock.
+My first fix, one ping for each query, was too narrow. At ten times the load, the repeats that waited for an avoided node kept it avoided, and 998 of a client's 1,008 connections slept. I first blamed two generators' hosts.
+A node is now silent only if it owes an answer.
 
 Only the first of several clients kept avoiding a silent node. The others went back to the lost zone every 2 s, so one post in a hundred timed out five times in a row. All earlier figures of a zone's loss with `--pool` on several clients have this fault.
 I first looked for a range without a majority. The store's own trace had no such posts, and only the first client's seconds were quick.
@@ -102,6 +105,64 @@ A write sent its whole command to every member of a range in each round. With no
 | Price a repeat by its bytes, or pause by the bytes sent | Reasoned. The clients' own repeats of 1,024 stuck posts are 66 MB a second, which already fills a voter |
 | Ask who leads before sending | Reasoned. It needs a new message, and does nothing for a leader that has no room |
 | **A node's large writes take turns at such a range** | In the simulation, 56 writes sent their commands 48 times, where they sent them 649 times. A quick election costs them at most half its length again |
+
+## The second table
+
+`71879560` has [the clock's timetables](timetables.md), [a tree of servers and copies that doze](feeding-servers.md), and large writes that take turns. It ran on 489 other machines, whose hosts were far busier: **8, 20 and 64% stolen.**
+It had the default first load, and the first two fixes of the generator. What each change gains by itself was not measured here.
+
+| | Before | Now | Hubs, on the calmer hosts | The limit |
+| --- | --- | --- | --- | --- |
+| The default first load | Never ended | 47 s | Not tried | |
+| p50; p99 in a calm second | Failures | 28; 97 | 24; 67 | 10; about 25 |
+| A jump, with all zones | Failures | 73 to 132 | 446 to 782 | |
+| A post's p99, at the client | Up to 100 s | 279 | 141 | 20 |
+| Seconds over 100, up to the power cut | All | **105 of 179** | 52 of 144 | |
+| The nodes' cores | 95 | 73 | 59 | 22 |
+
+| Request | In all | Socket and queue | Clock | Network | Closing | Commit | Execution |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Typical query | 23 | 0.6 | **17.5** | 3.9 | 0.5 | | 0.7 |
+| Slowest 1% | 189 | 47 | 51 | **66** | 15 | | 11 |
+| Typical post | 81 | 0 | 29 | | | **51** | 1 |
+| Slowest 1% | 350 | 1 | 74 | 1 | 0.5 | **257** | 16 |
+
+| Role | Machines | Computing | Sending | On disk | Stolen | Idle | Messages a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Voters | 106 | 11 | 29 | 1.1 | 11 | 49 | 490 |
+| Servers, most of two shares | 260 | 15 | 27 | 0 | 11 | 47 | 470 |
+| Relays | 22 | 6 | 26 | 0 | 10 | 59 | 760 |
+| Keepers | 4 | 8 | 33 | 0.1 | 8 | 51 | 1,090 |
+| The founder: keeper, and voter of the meta range | 1 | 15 | 42 | 0.6 | 36 | **6** | 1,570 |
+| No role | 87 | 4 | 12 | 0 | 16 | 69 | 100 |
+
+| Phase | Half; 90%; the last, in s | The worst p99, ms | Why the last were last |
+| --- | --- | --- | --- |
+| Joining | 15.5; 16.3; 16.9 | | The founder |
+| Tables, and the preload | 31; then 16, 16, 16 | | |
+| Loading 22,600 copies | 18; 39; over 70 | **A quarter of the queries were refused for 50 s** | The load and 15 s of backlog came meanwhile |
+| No fault | | 582, once | The hot range closed its stamps late. Not traced |
+| A machine's loss | 24.4; 25.6; 25.7 | 113 | `--dead-after` |
+| A zone's loss | 28; 32; 36 | **Over 1% timed out in its first second,** then 434; 334 at a jump; 279 in repair | The nodes that stayed refused nothing then, so I infer that those queries' repeats went to the lost zone too. 14 servers were full in the jump |
+| Its return | 0.9; 1.2; 1.7 | **Failures for 3 s, over 700 for 11 s,** then about 210 until the power cut | A jump came 2 s after it, and the zone had dropped all its copies. 49 servers and then the hot range's voters were full |
+| A power cut of all | 4.6; 5.6; 13 | | The audit found all 224 million readings |
+
+### What stands in the way
+
+- **Packets.** Machines spend two to four times as long sending as computing, and a query's own work is 0.7 ms of 23. The clock's two further round trips and its pause are three quarters of a typical query.
+- **Hosts.** A typical second is at the target when a fifth of the machines lose 20%, so any fault passes it.
+- **Servers without their copies,** at the start and after a zone's return. Their reads end at three voters, whom 72 servers then wait for.
+
+### Between the two
+
+246 machines ran half the fleet and 18,000 queries a second at `ca38583f`, which had the tree. Stolen time was 8, 15 and 56%, and there were no faults.
+
+| | p99 in a typical second | Jumps | Cores | Cause |
+| --- | --- | --- | --- | --- |
+| Standing copies | About 300, at one client | No worse | 58 | Ranges followed their cells between shares, so 55 copies were loaded each second. The 11 servers that lacked a hot range sent its voters 2,500 reads a second |
+| `--standing-copies=false` | 84 | 2,300 to 3,200 | 37 | Each jump waits for copies |
+
+Both causes in the first row were then changed. These machines also slowed every 2 s, with more work in the tunnel and none in the nodes, so they are no good stand-in for 490.
 
 ## Five times the load on 36 four-core machines
 
@@ -124,6 +185,31 @@ A machine computed for 22% of its time, sent for 23%, waited 2% for its disk, lo
 **The tail is the hosts'.** A machine that lost 1% had a p99 of 49, and those that lost half had 214 and 228. With drawn nodes, such a machine answered 2,250 of its 2,780 queries a second, and the rest timed out in the generator's queue.
 So the queues that were seen before are those of machines with no time left, and not a misjudgement of the node's. A node sent 1,600 router messages a second, which is what local copies of the hot line need.
 
+## Ten times the load on 108
+
+`6c3ac4bc` ran with `--pool`, one minute preloaded, a jump every 20 s and no faults. Its 18 generators were the least stolen of 24. The nodes' stolen time was 3, 10 and 68%.
+
+| p50 | p99: a typical second; the jumps; the worst 10 s | Failed | Write p99 | Cores |
+| --- | --- | --- | --- | --- |
+| 24 | 120; 573 and 975; 606 | 1,396 of 12 million | 243 | 114 |
+
+A typical query took 10.3 in its node, of which the clock had 8.5, and 13 more outside it. The slowest 1% took 113: 50 for the clock, and 47 in the socket and the queue. Machines computed for 20% of their time, sent for 24%, and were idle for 44%.
+The slowest were mostly on four machines that lost over 60%, and three of those still had voters. A machine that lost 4% had a p99 of 30. In the jump of 975 only one machine was full, and queries waited for closing, in queues and for the network.
+The balancer was still spreading the first load, with 477 moves.
+
+**Ten times the load through a zone's loss is not measured.** With `--faults`, no run got past its start: twice for the generator's third fault, and once because its machines were 80% busy, and never worked off their backlog.
+
+## Twelve four-core machines
+
+`29e13306` ran all of `veltra`, with ten minutes preloaded, on 10.5 cores. Stolen time was 6, 13 and 34%. A typical query took 5.8 in its node, of which the clock had 4.6.
+
+| When | p99: a typical second; the worst |
+| --- | --- |
+| No fault, 44 s | About 35; 182 at a jump. Two other seconds had 103 and 126 |
+| A keeper's machine is cut off, 30 s | About 40; 74 |
+| Its zone is too, 45 s | 33; 58 |
+| The zone has returned, 43 s | 70; 100. Why it stayed slower was not traced |
+
 ## Every run
 
 | Machines | Build | What happened |
@@ -135,3 +221,11 @@ So the queues that were seen before are those of machines with no time left, and
 | 492 | `e40e609f` | The table's. It loaded with 48 posts at once. The generator gave up at second 128, so there was no audit |
 | 492 | `e70df940` | The table's, loaded in the same way |
 | 36 × 4 cores | `a1c04a01` | The two above. Both audits were clean |
+| 492 | `b16396e8` | Never began. Links were missing between about a dozen machines, generators among them |
+| 246 | `ca38583f` | The two above. The first was ended after a minute, with no audit |
+| 72 × 4 cores | `10e6d80f` | Ten times the load with `--faults`: 88% of the queries timed out in the generators. The audit was clean |
+| 489 | `71879560` | The second table's |
+| 108 × 4 cores | `6c3ac4bc` | Three runs: the one above, whose audit was clean, and two with `--faults` that were ended after 30 s |
+| 12 × 4 cores | `29e13306` | The one above. The audit after a power cut found all 414 million readings |
+
+No run that reported had a wrong answer.
