@@ -205,7 +205,7 @@ The balancer was still spreading the first load, with 477 moves.
 
 | When | p99: a typical second; the worst |
 | --- | --- |
-| No fault, 44 s | About 35; 182 at a jump. Two other seconds had 103 and 126 |
+| No fault, 44 s | About 40; 182 at a jump. Two other seconds had 103 and 126 |
 | A keeper's machine is cut off, 30 s | About 40; 74 |
 | Its zone is too, 45 s | 33; 58 |
 | The zone has returned, 43 s | 70; 100. Why it stayed slower was not traced |
