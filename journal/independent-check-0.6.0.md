@@ -1,13 +1,101 @@
 # The independent check for release 0.6.0
 
+A tester who wrote none of the store recorded clients' requests under faults, with [the harness](../docs/internals/harness.md), after the changes that followed `e40e609f`. The [second](#the-second-check-of-this-release) and [first](#the-first-check-of-this-release) checks of this release follow.
+
+**No run lost an acknowledged write, missed or doubled a row, or saw a node crash.** One found a `now()` that was up to 1.9 ms too early, which is fixed. Others failed on late refusals, lost snapshots or a slow recovery. No judge or limit was changed.
+
+## What is promised
+
+The earlier lists stand. These promises are new, or rest on new code.
+
+| Promise | Checked by | Shown to fail by |
+| --- | --- | --- |
+| A copy that another copy feeds, or that dozes, gives no stale or partial answer | `server-tree` | A build whose dozing copies below the first level close 2 s too much: 2,078 violations |
+| Relays' timetables change no stamp | `server-tree` | A build whose relays answer 100 stamps early while they keep a timetable: 36 |
+| `now()` is no earlier than a statement's arrival | The load `clock` | The store itself (find 1) |
+| An `Append` of one width survives power cuts, and waits for finalizing | `power`, `upgrade` | Not shown |
+| Large writes that take turns are saved once, and refused in time | `later`, `hubs`, `servers` | Not shown. No run proves that one waited its turn |
+| Paced commits of rows are whole, and refused in time | By hand (find 3) | Not shown |
+| Queries that are refused early crowd out no write | `flood` | As before |
+| A followed backup restores any moment, with no later write | `moments` | Not shown here |
+| A waiting feed is refused in time | `changes`, with seed 27253 | That seed, on `f4c77ac7` |
+| `shoal kafka`, `by_plant`, and summaries in roll-ups | No load of the harness | |
+
+**No standard run reached the first two.** `servers` has five servers in a share, and a second level needs seven. Relays keep timetables only if they have half their machine, and messages are slow.
+So `server-tree` is new. It has 21 nodes and 2 ms on each message, and is inconclusive unless a log shows a copy that a copy fed. Each broken build ran in that layout for 30 s, with `--starved --faults reshape`, where the sound one passed.
+
+## Every run that was begun
+
+Each had six cores of a machine of 32, but the starved ones, which had two. All shared one disk. Those of `46ffcb19` ran six at a time, at a load of about 220, and other tests used some of their cores.
+
+| Commit | Seed | Run | Answers | Result |
+| --- | --- | --- | --- | --- |
+| `e66c3581` | 24254 | `server-tree` | 17,429 | **Failed**. 14 early `now()` (find 1) |
+| `e66c3581` | 22111 | `upgrade` | 10,908 | Passed |
+| `e66c3581` | 32824 | `power` | 10,012 | Passed |
+| `e66c3581` | 25348 | `servers` | 61,996 | Passed |
+| `f7d2a965` | 24254 | `server-tree`, after the fix | 17,668 | Passed |
+| `46ffcb19` | 16640 | `first` | 127,496 | Passed |
+| `46ffcb19` | 6214 | `later` | 68,163 | Passed |
+| `46ffcb19` | 11185 | `moments` | 16,947 | Passed |
+| `46ffcb19` | 20768 | `zones` | 11,791 | Passed |
+| `46ffcb19` | 27253 | `changes`, after the fix | 15,246 | Passed |
+| `46ffcb19` | 12836 | `machines` | 21,867 | **Failed**. Four `72000` after reboots (find 4) |
+| `46ffcb19` | 31843 | `servers` | 81,701 | **Failed**. Eight late replies (find 2) |
+| `46ffcb19` | 7467 | `hubs` | 86,854 | **Failed**. Eight late replies (find 2) |
+| `46ffcb19` | 12395 | `starved` | 7,203 | Passed |
+| `46ffcb19` | 15469 | `naps` | 2,549 | Passed |
+| `46ffcb19` | 29063 | `starved-hubs` | 7,841 | **Failed**. No recovery under load (find 5) |
+
+## Finds
+
+1. **`now()` could be earlier than the statement's arrival, by one trip from the keepers.** A node that hands its queries to servers guesses the time. It had an upper bound only after a relay's answer, and otherwise took the median, which is a lower one.
+   No query missed a reading. The code of 0.5.0 is the same, and messages on one machine are too quick to show it. `bdc08f34` fixes it, with `TestAGuessOfTheTimeIsNotEarlyHoweverSlowTheKeepers`.
+2. **Eighteen nodes on six crowded cores reply late.** Eleven of the 16 replies fell within one minute, in both runs. Nodes then logged that they stood still, and syncs of 50 to 300 ms.
+   Four were scans of text that had no answer after 5 s, most of which went to queues and to waiting for other nodes. The other twelve were refusals after 2.1 to 4.2 s, and were not traced one by one. The promises allow both for a starved node.
+3. **A paced commit of rows counts as a bulk load.** Sixty sessions inserted 200 to 5,000 rows at a time, beside 8,000 queries a second, while two of their range's voters were paused three times. All 1,577 commits were whole or absent, as their replies said.
+   Commits of up to 1,000 rows ended within 1.82 s of meeting the outage, but up to 5.2 s after they arrived. Two of 78 with 5,000 rows took 2.10 and 2.36 s from meeting it. The five nodes had one core each, and were full.
+4. **Young snapshots get `72000` after reboots**, as in every release. The promises allow it and the judge does not.
+5. **Eighteen nodes on two cores, which other tests used too, kept refusing with `53000`** for a minute after a reshaping. They recovered once the load stopped. One stream's last write was never acknowledged, which fails the audit too. Whether an older build does better was not tried.
+6. **A keeper's own stall could put its cluster time forward**, for a round. This was found by reading: its wall clock was read later than the moment that the sample was dated by. `a32f8250` fixes it.
+
+## Counts that were one too low
+
+[Five overloaded runs](small-queries.md#not-explained) once had thousands of such counts, all of prepared queries with `now()`. Two restarted nodes on one core ran `shoal bench --scale 0.03` again, for 20 s each time.
+
+| Fault | Queries a second | Answers checked | Wrong |
+| --- | --- | --- | --- |
+| None | 9,000 | 206,799 | 0 |
+| Either node, the generator or all three keep stopping, for 0.05 to 2.25 s | 6,000 to 26,000, in four runs | 425,792 | 0 |
+| The nodes' wall clocks step 30 ms forward | 9,000 | 207,583 | 11,257 |
+| They step 200 ms | 26,000 | 237,452 | 35,145 |
+
+A step gives just that picture. The store's window moves with its clock, and the generator's does not, so a count lacks its oldest reading. Every example was a prepared query.
+Pauses give nothing of the kind. That the machine's clock did step in those five runs cannot be shown any more, but the generator now says so beside a wrong answer.
+
+## Changed tests
+
+Their second reading found no assertion of a fault test gone. Three changes make a test easier.
+
+- In CI, real nodes keep their files in memory. Syncs then take no time, so a kill seldom falls between an append and its sync. Injected slow disks and the runs above still cover that.
+- The differential test asks a refused query again, at most five times or once in a thousand.
+- `TestCheapWorkDoesNotWaitForCostly` now measures after 6 s, so nothing guards cheap work in the first seconds of a lone user's costly backlog.
+
+## Wrong guesses
+
+- The keeper's stall (find 6) seemed to explain the low counts. It cannot: a small cluster's `now()` comes from the very round that took the sample.
+- In `hubs`, the pause of one node seemed to cost 285 queries. The shared disk had stalled for 2 to 4 s just then, in nodes all over the cluster.
+
+## The second check of this release
+
 A tester who wrote none of the store recorded clients' requests under faults, with [the harness](../docs/internals/harness.md), after the changes that followed `23ab5073`.
 Most runs had four cores, where the standard ones ask for six idle ones, on a machine whose 32 cores had a load of 50 to 220. Deadlines were judged all the same.
 
 **No run lost an acknowledged write, gave a wrong answer or saw a node crash.** Several failed on late refusals, lost snapshots, one stall or one slow recovery. Each is traced below, and no judge was changed.
 
-## What is promised
+### What is promised
 
-The lists of [0.5.0](independent-check-0.5.0.md) and of [the earlier check](#the-earlier-check-of-this-release) stand. These promises are new, or rest on new code.
+The lists of [0.5.0](independent-check-0.5.0.md) and of [the first check](#the-first-check-of-this-release) stand. These promises are new, or rest on new code.
 
 | Promise | Checked by | Shown to fail by |
 | --- | --- | --- |
@@ -25,7 +113,7 @@ The lists of [0.5.0](independent-check-0.5.0.md) and of [the earlier check](#the
 
 Each broken build ran for 15 s on three nodes, with `--starved --faults reshape`.
 
-## Every run that was begun
+### Every run that was begun
 
 Each had a fresh seed. *Shared* means that the project's whole test suite ran on the same cores.
 
@@ -53,18 +141,18 @@ Each had a fresh seed. *Shared* means that the project's whole test suite ran on
 The runs `later`, `hubs`, `bench`, `rollback`, `tables`, `grants`, `byhand`, `cursors`, `power`, `bucket`, `cold`, `mqtt`, the four starved ones and the scenarios were not made.
 Some of these runs were made [after the last fixes](#after-the-last-fixes).
 
-## Finds
+### Finds
 
 1. **Starved nodes refuse late.** The promises allow that, and these runs say nothing about deadlines. Of the 100 late replies that a run lists, the harness itself had stalled during 87 in `servers`, 99 in `upgrade` and all in the other two.
    `changes` and `first` failed in the same seconds, on different cores. The `72000` and the `58000` of `upgrade` came when a node had stood still for over a second.
    The `58000` of `servers` came from two nodes that had just restarted. That fits the rule for a node that does not know a range, which takes a second's silence of the meta range for evidence.
 2. **Young snapshots get `72000` after reboots**, as in the earlier releases. All three, and the six of a developer's run, fell in a fault that rebooted several nodes at once. Marks are not synced, so no voter can tell whether one had passed a write.
-   The promises allow it and the judge does not, so `machines` keeps failing. The earlier check's `72000` after a plain pause did not come back.
-3. **Racing upserts got `40003` after 2.13 and 2.16 s**, while two voters' syncs took 300 ms. That has the shape of the earlier check's third find.
+   The promises allow it and the judge does not, so `machines` keeps failing. The first check's `72000` after a plain pause did not come back.
+3. **Racing upserts got `40003` after 2.13 and 2.16 s**, while two voters' syncs took 300 ms. That has the shape of the first check's third find.
 4. **A query of the whole fleet waited for a server whose messages took 700 ms.** Such a read is heavy and so never hedged, which is a known issue. Its node logged 53 ms for closing, which is `heavyPark`, and 705 ms for the network.
 5. **A merge kept a returned zone's node unready**, which is [a known issue](bugs/a-merge-kept-a-returned-node-unready.md). The range was ordered to move for a merge just as the zone came back, and got that zone's voter 60.3 s later. That is `HoldAfterOrder`. Twelve other ranges had theirs within 6 s.
 
-## By hand
+### By hand
 
 Feeds of rows, readings and texts, and refreshed views, were replayed and compared with their tables after each step. The steps were late, repeated, overwritten, backfilled and deleted readings, a reorder window, splits, roll-ups, retention, expiry of positions,
 cascades, savepoints, `TRUNCATE`, `ALTER`, `RENAME`, limits to plants, grants, backup and restore, `shoal recover`, and a half-upgraded cluster. Each of 170 alarms came once, through ten kills and pauses of the node that refreshed them.
@@ -84,13 +172,13 @@ About 200 random schemas, with 150 statements each, were compared with PostgreSQ
 
 The changed judges of feeds had a second reading. That of `changes` now excuses only a position's own error, and only after reboots, so it is stricter. That of `BenchmarkAlarms` excuses only a row that one commit replaces by one with another count.
 
-## Wrong guesses
+### Wrong guesses
 
 - `ReliesOn` spares mutations that have old values, and a parent's deletion relies on its snapshot. So a child that a mark had passed seemed able to outlive its parent after reboots. A load for just that found no orphan in ten faults: `expectVersions` drops those values before the commit.
 - One audit counted an orphan. It had asked `k NOT IN (SELECT ...)`, which is true of a NULL when the parents' table is empty. With that mended, the same load met six such moments and no orphan.
 - Tests by hand on the cores of a run starve it. With them, `servers` had a p99 of 1.8 s between faults, and took 17 minutes.
 
-## After the last fixes
+### After the last fixes
 
 Another tester made these runs on `f4c77ac7`, two at a time, each with a fresh seed and six cores of its own. The test suite used the other cores and the same disk.
 
@@ -108,7 +196,7 @@ Another tester made these runs on `f4c77ac7`, two at a time, each with a fresh s
 - **A reader who was limited to no plants got a wrong feed.** That was found by reading `f4c77ac7`, and shown by hand. An empty list gave the whole feed's tag, so the position outlived a wider limit, and the reader was told to remove a row that it never had.
   From a list of one plant it got `72000`, as it should. `5aca4385` fixes it and adds the case to the test. No run above has that commit.
 
-## The earlier check of this release
+## The first check of this release
 
 It ended at `13cb4847`, with two runs at a time on four cores each. It lost no write and had no wrong answer either. Its second find has since been fixed.
 

@@ -72,4 +72,4 @@ A query that another node serves costs about 40 µs more, by an estimate from on
 ## Not explained
 
 Five runs in a row, of two restarted nodes on one core that were offered up to 1.7 times what they could answer, had thousands of counts that were one too low. All the examples were prepared queries with `now()`.
-The program from before these changes had them too, and eight later runs had none. A step of the machine's wall clock would explain it, and so would a stale read. Neither was shown.
+The program from before these changes had them too, and eight later runs had none. A step of the wall clock [gives the same counts](independent-check-0.6.0.md#counts-that-were-one-too-low), and pauses do not.
