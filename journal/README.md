@@ -9,6 +9,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [The baseline](baseline.md)
 - The figures of [0.1.0](figures-0.1.0.md), [0.2.0](figures-0.2.0.md), [0.4.0](figures-0.4.0.md) and [0.6.0](figures-0.6.0.md)
 - [Bottlenecks, in the order that they were found](bottlenecks.md)
+- [Where the time goes on many machines](where-the-time-goes.md), and [where the cores go on one](where-the-cores-go.md)
 - [What broke first at each size](scale.md)
 - [What an hour shows that three minutes do not](soak.md)
 - [Format versions](format-versions.md)
@@ -20,6 +21,7 @@ here are from the time of each decision. Packages have the names that they had t
 ## Time and replication
 
 - [Reading the clock cheaply](clock.md)
+- [One pause for a read of the clock](timetables.md)
 - [The lead: from a fixed 75 ms to what each range needs](lead.md)
 - [Closing without the disk](closing.md)
 - [What each beat costs](beat.md)
@@ -60,7 +62,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Trying an operator's work](review-operating.md)
 - [Packing data on a pool of nodes](placement.md)
 - [Hubs and copies on small machines](small-machines.md)
-- [Servers in place of hubs](servers.md)
+- [Servers in place of hubs](servers.md), and [what it costs to feed them](feeding-servers.md)
 - [Hundreds of nodes on one machine](crowded-machines.md)
 - [Wake-ups: what many nodes on one machine pay for](wake-ups.md)
 
@@ -74,6 +76,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [A node past its peak](past-the-peak.md)
 - [Refusing only a lasting overload](lasting-overload.md)
 - [One allowance for work that can wait](allowance.md)
+- [Tight cores: idle time, short lines, floods of rows and refusals](tight-cores.md)
 - [The slowest percent of queries](the-last-percent.md)
 - [Other clients than the load generator](other-clients.md)
 - [Three new plants, on tight cores](three-new-plants.md)
@@ -98,6 +101,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Rows that follow their changes](row-ledgers.md)
 - [Dashboards that look back an hour](long-windows.md)
 - [Backup: a short snapshot, then prefixes](backup.md)
+- [Undo: a backup that follows, and a restore of a part](undo.md)
 - [An index by time, made of pages that readers build](time-index.md)
 - [Windows of hours, from cold](cold-history.md)
 - [History that needs no warming](summaries.md)
@@ -143,6 +147,8 @@ here are from the time of each decision. Packages have the names that they had t
 - [Changing what a function returns](revised-functions.md)
 - [Constraints and indexes](constraints-and-indexes.md)
 - [Feeds of changes, and alarms](changes.md)
+- [OEE that lasts](oee-that-lasts.md)
+- [Times and rows from the replicas](explain-analyze.md)
 
 ## Input
 
@@ -152,12 +158,14 @@ here are from the time of each decision. Packages have the names that they had t
 - [A window for overlapping writes](reorder-window.md)
 - [Where a flood's time goes, and why moving rejected readings is slow](ingest-profile.md)
 - [The cost of a write](write-cost.md)
+- [What a reading costs, from the client's bytes to a segment](reading-cost.md)
 - [Importing at five million readings a second](import.md)
 - [An importer that does not guess](import-doubt.md)
 - [An import is one table, and its headings say what it holds](import-one-table.md)
 - [One vocabulary for files and messages](one-vocabulary.md)
 - [Deadlines for writes that are sent again](resending.md)
 - [A subscriber that acknowledges after the save](mqtt.md)
+- [A consumer that commits after the save](kafka.md)
 - [Parquet, in as CSV and out through COPY](parquet.md)
 - [Holding backlogs at the door](doors.md)
 - [What made `untidy` slow](bursts.md)
@@ -168,6 +176,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Checking every answer at 20,000 queries a second](answer-checker.md)
 - [Comparing answers with PostgreSQL's](differential-test.md)
 - [A short tier of tests, and the race detector](test-tiers.md)
+- [Tests that pass on a busy machine](steady-tests.md)
 - [One harness](one-harness.md)
 - [The seeded simulation](simulation.md)
 - [An independent check of the promises](independent-check.md), [that of 0.5.0](independent-check-0.5.0.md), and [one with power cuts, buckets and floods](independent-check-power-and-floods.md)

@@ -77,3 +77,11 @@ Its 2,010 changes a second had a p50 of 13 and a p99 of 35, and none failed. The
 | 125,000 | 118,661 | 307 | 80 | 18.1 |
 
 The generator averaged 6.8 of its 8 cores over the four steps, while the nodes left six idle in the last. So the limit may be the generator's.
+
+## With the quicker rounds
+
+The manual's column for the main job is `05f77eed`, which ran in turn with `e40e609f` ([where-the-cores-go.md](where-the-cores-go.md)). Its flood and its memory with 25 minutes are `49fed951` ([reading-cost.md](reading-cost.md)), and its `order-storm` and faults are the older runs above.
+
+`46ffcb19` then ran in turn with `9f7c1dcd`, three times each. That gave no figures for the manual: the host withheld 195 to 507 core-seconds in four of the six runs, and a wrong filter kept only each second's line.
+In the quiet pair, the last three seconds of `veltra` had a p99 of 7.0 to 7.6 on 7.3 to 8.2 cores with 0.5.0, and 6.5 to 7.2 on 6.9 to 8.4 with 0.6.0. At a fifth, single seconds took 2.6 to 3.4 cores and 2.3 to 3.2.
+So 0.5.0's 9.6 cores in the manual probably overstate the gain.
