@@ -96,8 +96,8 @@ type Read struct {
 	Plan  Plan
 	// Ranges is the number in the first plan that had any.
 	Ranges int
-	// Refused means that an overloaded node has refused keys that are still missing.
-	Refused bool
+	// Refused means that an overloaded node has refused keys that are still missing, and Failed that a node has for another lasting reason.
+	Refused, Failed bool
 	// Direct means that a call has failed which may have been a relay's, so no more are used.
 	Direct bool
 	// AwaitCopy, unless it is 0, is how long the read should outwait an overload for the node's own copy.
@@ -208,6 +208,8 @@ type Choice struct {
 	Forward bool
 	// Ready means that it is this node, and has closed the read's stamp.
 	Ready bool
+	// Fallback means that it is a voter, and is asked in place of servers' copies. The View must be told of the call.
+	Fallback bool
 	// A Timed call may be hedged, and measures the node's speed. It usually waits Closing for its stamp.
 	Timed   bool
 	Closing time.Duration

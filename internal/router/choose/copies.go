@@ -44,7 +44,7 @@ func (v *View) holder(r *Read) topology.NodeID {
 	var prompt, avoided topology.NodeID
 	usable := 0
 	for i, holder := range v.holders(r.key()) {
-		if r.Now < time.Duration(v.Range(described).lackingUntil[i].Load()) || !v.mayRead(r, holder) {
+		if v.lacks(described, i, r.Now) || !v.mayRead(r, holder) {
 			continue
 		}
 		if usable++; v.Peers.Of(holder).Avoided(r.Now) || v.Peers.Full(holder, r.Now, false) {
@@ -57,6 +57,11 @@ func (v *View) holder(r *Read) topology.NodeID {
 		r.MostHedges = min(r.MostHedges, r.Hedges+usable-1)
 	}
 	return cmp.Or(prompt, avoided)
+}
+
+// lacks reports whether a range's nth holder has lately said that it has no copy.
+func (v *View) lacks(described *topology.Range, nth int, now time.Duration) bool {
+	return now < time.Duration(v.Range(described).lackingUntil[nth].Load())
 }
 
 // NoteLacking takes a node's word that it has nothing to serve a key from.

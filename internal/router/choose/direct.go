@@ -42,7 +42,10 @@ var directTerms = Terms{Effort: deadline.MaxPause, MostHedges: 4, HedgePercent: 
 
 func (*direct) Terms() *Terms { return &directTerms }
 
-func (*direct) Stuck(r *Request, span keys.Span) { r.add(Errand{Kind: Refresh, Span: span}) }
+func (d *direct) Stuck(r *Request, span keys.Span) {
+	r.add(Errand{Kind: Refresh, Span: span})
+	d.sampleVoters(r, span.Start)
+}
 
 // Cut takes one range, unless this node can serve all of a first plan at once.
 func (d *direct) Cut(r *Read, spans []keys.Span) {
@@ -178,10 +181,13 @@ func (d *direct) cheapest(r *Read, choice *Choice, except topology.NodeID, sprea
 	if entry.Range == nil {
 		return
 	}
-	onDemand, work := d.Range(entry.Range).onDemand.Load(), d.Work(r.Query.Fragment).Get()
+	onDemand, work, fallback := d.Range(entry.Range).onDemand.Load(), d.Work(r.Query.Fragment).Get(), d.fallsBack(r, entry.Range)
 	for _, member := range entry.Range.Replicas {
 		seen := d.Peers.Of(member.Node)
 		if member.Node == except || r.Tried.has(member.Node, r.key()) || d.isDown(r.Request, member.Node, &seen, false) {
+			continue
+		}
+		if fallback && !d.mayFallBack(r, entry.Range, member.Node) {
 			continue
 		}
 		if !r.Query.Heavy && !r.Query.Begun && seen.Congested(r.Now) && d.Peers.Full(member.Node, r.Now, work > 0 && work < cpu.CheapWork/2) {
@@ -206,7 +212,7 @@ func (d *direct) cheapest(r *Read, choice *Choice, except topology.NodeID, sprea
 			cost *= otherZoneFactor
 		}
 		if cost < limit {
-			choice.Node, limit = member.Node, cost
+			choice.Node, choice.Fallback, limit = member.Node, fallback, cost
 		}
 	}
 }

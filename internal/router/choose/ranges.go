@@ -22,6 +22,7 @@ type RangeNote struct {
 	// onDemand means that the last read had to wait for the range to close its stamp.
 	onDemand     atomic.Bool
 	pacer        pacer
+	fallbacks    fallbacks
 	rebuffs      rebuffs
 	absentees    absentees
 	historyReads historyHeat

@@ -26,9 +26,10 @@ import (
 //	node [backlog=D] [zone=(2,3)] [large] [pinned]
 //	routes [servers=(2,3)] [holders=(5,6,7)] [keeps] [from=c later=(7,8)]   the keys from c have the later servers
 //	peer id=(2,3) [heard] [delay=D] [echo=D] [avoided] [suspected] [probed] [full] [lacks=a] [waited=a]
+//	peer id=(2,3) [fallback=a] [late=a] [served=a]   a read has fallen back on it, waited in vain, or been served
 //	refuse id=2 at=a [absent=stranded|none] [code=58000]
 //	sleep for=D
-//	read at=a [heavy] [window=D] [forwarded] [troubled]   the order in which nodes are asked
+//	read at=a [heavy] [window=D] [forwarded] [troubled] [refused] [failed]   the order in which nodes are asked
 //	plan at=a to=d [heavy] [direct]                       the first requests of a read of several ranges
 //	write at=a [forwarded] [via=2]                        the order for a command, after a node has sent it back
 //	majority at=a [cutoff]
@@ -199,6 +200,13 @@ func (s *scene) see(node topology.NodeID) {
 			s.Peers.Asked(node, s.now)
 		case "lacks":
 			s.NoteLacking(node, s.key("lacks"), s.now)
+		case "fallback":
+			s.NoteFallback(s.described("fallback"), node, s.now)
+		case "late":
+			s.NoteFallbackLate(s.described("late"), node, s.now)
+		case "served":
+			s.NoteServed(s.described("served"), node, s.now)
+			s.NoteFallbackServed(s.described("served"), 0, s.now)
 		case "waited":
 			s.NoteDelay(s.described("waited"), 0, true)
 		default:
@@ -213,7 +221,7 @@ func (s *scene) read(request *Request) {
 		span.End = rangeAt(s.key("to")).End
 	}
 	request.MostHedges = chooser.Terms().MostHedges
-	r := &Read{Request: request, Direct: s.d.HasArg("direct"), Query: protocol.Query{Stamp: readStamp, Extent: span, Heavy: s.d.HasArg("heavy"), Window: arg[time.Duration](s, "window")}}
+	r := &Read{Request: request, Direct: s.d.HasArg("direct"), Refused: s.d.HasArg("refused"), Failed: s.d.HasArg("failed"), Query: protocol.Query{Stamp: readStamp, Extent: span, Heavy: s.d.HasArg("heavy"), Window: arg[time.Duration](s, "window")}}
 	if s.d.Cmd == "plan" {
 		s.plan(chooser, r, span)
 		return

@@ -39,6 +39,8 @@ type call struct {
 	described *topology.Range
 	// timed calls are light reads. They may be hedged, and measure the node's speed.
 	timed bool
+	// fallback is that of its choose.Choice.
+	fallback bool
 	// expected is how long such a read usually works.
 	expected time.Duration
 	// park is how long the node may hold the read for its stamp to be closed.

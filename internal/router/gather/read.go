@@ -144,6 +144,7 @@ func (j *readJob) place(now time.Duration) bool {
 	read, plan, part := &j.read, &j.read.Plan, &j.read.Plan.Next
 	span, described := part.Pieces[0].Span, part.Entry.Range
 	part.Lane, read.Refused = j.laneOf(part), j.verdict.overloaded()
+	read.Failed = j.verdict.err != nil && !read.Refused
 	choice := j.chooser.Pick(read)
 	j.runErrands()
 	share := plan.Find(choice.Node, part.Lane)
@@ -203,7 +204,10 @@ func (j *readJob) consume(served protocol.Part) error {
 
 func (j *readJob) sendShare(share *choose.Share) {
 	now := j.now()
-	c := &call{node: share.Node, described: share.Range, isRead: true, forward: share.Forward, timed: share.Timed}
+	c := &call{node: share.Node, described: share.Range, isRead: true, forward: share.Forward, timed: share.Timed, fallback: share.Fallback}
+	if c.fallback {
+		j.view.NoteFallback(c.described, c.node, now)
+	}
 	c.expected, c.spans = j.view.Work(j.read.Query.Fragment).Get()+share.Closing, make([]keys.Span, len(share.Pieces))
 	for i, asked := range share.Pieces {
 		c.spans[i] = asked.Span
@@ -255,10 +259,16 @@ func (j *readJob) answer(answered *call, body []byte) error {
 	case answered.forward:
 		j.read.Direct = j.read.Direct || len(reply.Refusals) > 0
 	case len(reply.Refusals) == 0:
-		j.view.NoteDelay(answered.described, answered.heard-answered.sent-reply.Work, reply.Waited > 0)
+		delay := answered.heard - answered.sent - reply.Work
+		if j.view.NoteDelay(answered.described, delay, reply.Waited > 0); answered.fallback {
+			j.view.NoteFallbackServed(answered.described, delay, answered.heard)
+		}
 	case reply.Waited >= deadline.MaxPause:
 		// No other replica is known to be ahead, so asking one is a retry.
 		j.asked.Add(reply.Refusals[0].Span)
+		if answered.fallback && reply.Refusals[0].Absence == protocol.Present {
+			j.view.NoteFallbackLate(answered.described, answered.node, answered.heard)
+		}
 	}
 	since := max(answered.sent, answered.heard-j.terms.Effort)
 	if err := j.absorb(answered.node, since, &reply); err != nil || len(reply.Parts) == 0 {

@@ -1,0 +1,132 @@
+package choose
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// When a range's copies are late or busy, hundreds of nodes run out of holders at the same moment. Their reads would fill the
+// voters, which would then close no stamps for any copy. So a node's reads fall back on the voters only as fast as those serve them.
+
+const (
+	// A voter that serves none gets one in fallbackGap.
+	fallbackGap = missingAfter
+	// One that has a majority, and is as late as the copies, gets one in lateFallbackGap until some node serves the range.
+	lateFallbackGap = 3 * fallbackGap
+	// maxFallbacks bounds how many more may go at once.
+	maxFallbacks = 32
+)
+
+// fallbacks is what a node may send to one range's voters.
+type fallbacks struct {
+	mutex sync.Mutex
+	// turns are the members', by their places in the range. Those that share one only blur it.
+	turns [8]fallbackTurn
+	// These are when sampleVoters may next ask.
+	askOneAt, askAllAt time.Duration
+	// credit lapses at lapsesAt, so that none is saved up for the next trouble.
+	credit   int
+	lapsesAt time.Duration
+}
+
+// fallbackTurn says when a member was last asked without credit, and last said that it was late. Each is 0 for never.
+type fallbackTurn struct{ askedAt, lateAt time.Duration }
+
+func (t *fallbackTurn) isDue(note *RangeNote, now time.Duration) bool {
+	if t.lateAt > max(t.askedAt, time.Duration(note.ServedAt.Load())) {
+		return now-t.askedAt >= lateFallbackGap
+	}
+	return t.askedAt == 0 || now-t.askedAt >= fallbackGap
+}
+
+func (f *fallbacks) turnOf(described *topology.Range, node topology.NodeID) *fallbackTurn {
+	nth := slices.IndexFunc(described.Replicas, func(member topology.Replica) bool { return member.Node == node })
+	return &f.turns[max(nth, 0)%len(f.turns)]
+}
+
+// fallsBack reports whether a read would ask the voters in place of servers that have a copy, for all that the node knows.
+// A copy's error may be its own, so a read that has met one always gets the voters' word.
+func (d *direct) fallsBack(r *Read, described *topology.Range) bool {
+	if _, isMember := described.ReplicaOn(d.Node); isMember || r.Query.Heavy || r.Failed || !d.oneOfMany(r) {
+		return false
+	}
+	for nth := range d.holders(r.key()) {
+		if !d.lacks(described, nth, r.Now) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayFallBack reports whether such a read may ask a member now. One that an overloaded node has refused gets no credit.
+func (v *View) mayFallBack(r *Read, described *topology.Range, node topology.NodeID) bool {
+	note := v.Range(described)
+	f := &note.fallbacks
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.turnOf(described, node).isDue(note, r.Now) || f.credit > 0 && r.Now < f.lapsesAt && !r.Refused
+}
+
+// NoteFallback records that a read was sent by a Choice with Fallback.
+func (v *View) NoteFallback(described *topology.Range, node topology.NodeID, now time.Duration) {
+	note := v.Range(described)
+	f := &note.fallbacks
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if turn := f.turnOf(described, node); turn.isDue(note, now) {
+		turn.askedAt = now
+	} else {
+		f.credit = max(f.credit-1, 0)
+	}
+}
+
+// NoteFallbackLate records that such a read waited in vain at a member that has a majority.
+func (v *View) NoteFallbackLate(described *topology.Range, node topology.NodeID, now time.Duration) {
+	f := &v.Range(described).fallbacks
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.turnOf(described, node).lateAt = now
+}
+
+// NoteFallbackServed lets another take the place of such a read, or two if it lost little to waiting.
+func (v *View) NoteFallbackServed(described *topology.Range, delay, now time.Duration) {
+	f, earned := &v.Range(described).fallbacks, 1
+	if delay <= v.lateAfter() {
+		earned = 2
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if now >= f.lapsesAt {
+		f.credit = 0
+	}
+	f.credit, f.lapsesAt = min(f.credit+earned, maxFallbacks), now+fallbackGap
+}
+
+// sampleVoters keeps up the evidence of a missing majority, which so few reads would not. Once in fallbackGap
+// it asks one member whether that is absent, or all of them if any has said so.
+func (v *View) sampleVoters(r *Request, key keys.Key) {
+	entry, found := v.Directory.Lookup(key)
+	if !found || len(v.holders(key)) == 0 {
+		return
+	}
+	note, members := v.Range(entry.Range), entry.Range.Replicas
+	doubtful := slices.ContainsFunc(members, func(member topology.Replica) bool { return note.absentees.has(member.Node, entry.Range, r.Now) })
+	f := &note.fallbacks
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch {
+	case doubtful && r.Now >= f.askAllAt:
+		f.askAllAt = r.Now + fallbackGap
+	case !doubtful && r.Now >= f.askOneAt && len(members) > 0:
+		f.askOneAt, members = r.Now+fallbackGap, members[v.Random()%uint64(len(members)):][:1]
+	default:
+		return
+	}
+	for _, member := range members {
+		v.probe(r, member.Node, keys.Point(key))
+	}
+}

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"shoal/internal/router/choose"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+)
+
+// stageHolders is stageStanding where every node but the voters routes its own reads, and knows all the other holders.
+func stageHolders(t *testing.T, script func(*crowd)) {
+	t.Helper()
+	stageStanding(t, func(c *crowd) {
+		for id := topology.NodeID(4); id <= lastReader; id++ {
+			holders := slices.DeleteFunc([]topology.NodeID{4 + id%3, 4 + (id+1)%3, 4 + (id+2)%3}, func(holder topology.NodeID) bool { return holder == id })
+			p := &place{routes: choose.Routes{Holders: [][]topology.NodeID{holders}}}
+			if id < firstReader {
+				p.feeders, p.every = []topology.NodeID{2}, 1
+			}
+			c.node(id).server.usePlace(p)
+		}
+		c.clients.sleep(100 * time.Millisecond)
+		script(c)
+	})
+}
+
+func (c *crowd) votersReplies() (sum int) {
+	for id := topology.NodeID(1); id <= 3; id++ {
+		sum += c.node(id).server.routerMessages
+	}
+	return sum
+}
+
+func TestALateRangesVotersAreSparedTheReadsThatItsCopiesHold(t *testing.T) {
+	const stall = 3 * time.Second
+	stageHolders(t, func(c *crowd) {
+		var loads []*traffic
+		for id := topology.NodeID(4); id <= lastReader; id++ {
+			loads = append(loads, c.startLoad(10*time.Millisecond, func() error {
+				if _, err := c.query(id, 1, 1); !sqlstate.Is(err, sqlstate.Overloaded) {
+					return err
+				}
+				return nil
+			}))
+		}
+		c.clients.sleep(500 * time.Millisecond)
+		replies := c.votersReplies()
+		c.delayReaders(1, stall)
+		c.clients.sleep(stall)
+		replies = c.votersReplies() - replies
+		for id := topology.NodeID(1); id <= 3; id++ {
+			c.node(id).diskDelay = 0
+		}
+		each := float64(replies) / 3 / float64(len(loads)) / stall.Seconds()
+		t.Logf("a voter sent each node %.1f replies a second", each)
+		// A read and a probe in three seconds, and the probes of the write that is stuck.
+		if each > 1.5 {
+			t.Fail()
+		}
+		c.clients.sleep(stall + time.Second)
+		c.expectLocalAnswers("after the stall")
+		for _, load := range loads {
+			c.stop(load, 1)
+		}
+	})
+}
+
+func TestVotersThatAnswerTakeOverFromLostHolders(t *testing.T) {
+	stageHolders(t, func(c *crowd) {
+		c.jump()
+		c.clients.sleep(500 * time.Millisecond)
+		longest := c.slowest(func() {
+			heal := c.cut(func(from, to topology.NodeID) bool {
+				return min(from, to) >= 4 && min(from, to) < firstReader && max(from, to) >= firstReader
+			})
+			c.clients.sleep(2 * time.Second)
+			heal()
+		})
+		t.Logf("the longest read took %v", longest)
+		if longest > 300*time.Millisecond {
+			t.Fail()
+		}
+	})
+}
+
+func TestReadersOfCopiesLearnThatARangeHasNoMajority(t *testing.T) {
+	for _, lost := range [][]topology.NodeID{{1, 2}, {1, 3}, {2, 3}} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			t.Parallel()
+			stageHolders(t, func(c *crowd) {
+				resume := []func(){c.pauseNode(c.node(lost[0])), c.pauseNode(c.node(lost[1]))}
+				c.clients.sleep(100 * time.Millisecond)
+				// The first read spends half its time at the holders.
+				c.expect("a first read", c.querying(lastReader, 1, 1), sqlstate.Unavailable, sqlstate.Overloaded)
+				for range 3 {
+					c.expect("a read", c.querying(lastReader, 1, 1), sqlstate.Unavailable)
+				}
+				load := c.refused(c.now + 500*time.Millisecond)
+				c.clients.sleep(3 * time.Second)
+				c.stop(load, 1)
+				for _, each := range resume {
+					each()
+				}
+			})
+		})
+	}
+}
+
+func TestReadersOfCopiesLearnThatVotersDoNotHearEachOther(t *testing.T) {
+	stageHolders(t, func(c *crowd) {
+		heal := c.cutReplicas(func(from, to topology.NodeID) bool { return from <= 3 && to <= 3 })
+		load := c.refused(c.now + 1500*time.Millisecond)
+		c.clients.sleep(5 * time.Second)
+		c.stop(load, 1)
+		heal()
+	})
+}
+
+// refused starts reads that must end for want of a majority. Those that begin before knownAt may blame an overload.
+func (c *crowd) refused(knownAt time.Duration) *traffic {
+	return c.startLoad(10*time.Millisecond, func() error {
+		codes := []sqlstate.Code{sqlstate.Unavailable}
+		if c.now < knownAt {
+			codes = append(codes, sqlstate.Overloaded)
+		}
+		c.expect("one of many reads", c.querying(firstReader, 1, 1), codes...)
+		return nil
+	})
+}
