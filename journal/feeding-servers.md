@@ -49,10 +49,4 @@ Its servers then dropped their copies, read the voters and loaded from them agai
 `71879560`, with those changes, ran all of `veltra`. It did not collapse. A calm second had a p50 of 21 to 32 and a p99 of 70 to 140, and a jump did not show. A typical query took 18 for the clock, where the model has 12, and a typical post 85.
 Without a zone, the p99 was mostly 70 to 200, and about 400 just after the cut.
 
-**The zone's return, with a jump two seconds later, failed queries for four seconds.** The last two steps are inferred from counters that were read every ten seconds.
-
-1. About 45 servers were full. The returned zone's nodes had turned to the other zones' servers, since their own had no copies. I did not measure how much of that was new connections.
-2. The new hot range's copies were over a second late.
-3. Reads that have waited that long go to the voters unpaced, within each server's budget for repeats, which allows about 70 a second. The three voters then each got about 3,000 packets a second more, and closed no stamps.
-
-Not tried: a quiet node's smaller budget for a server's repeats to the voters, and opening a returned zone's links gradually. Gossip also called 56 sound nodes of the other zones dead for four seconds then.
+**The zone's return, with a jump two seconds later, failed queries for four seconds.** [Falling back on the voters](falling-back.md) has the cause.
