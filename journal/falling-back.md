@@ -7,7 +7,7 @@ Six shares had 72 servers each. Each server's counters were read every ten secon
 
 | Second | What the data shows |
 | --- | --- |
-| 133 | Clients sent 27,000 queries a second in place of 22,000. The old hot share's 48 servers were all that had its copies, and about 45 machines of servers filled |
+| 133 | Clients sent 27,000 queries a second in place of 22,000. 45 machines of servers filled, presumably of the 48 that still had the old hot range |
 | 135.0 | At the jump, the new range's leader took 143 ms for a sync. Its voters were still 33 to 43% idle. Whether that sync or the jump's first packets made the range late is not known |
 | 135.2 to 136.2 | The voters had no idle time, and got 2,600 to 4,200 packets a second in place of about 1,000. The leader's process stood still for 699 ms. **The range's own servers had made no repeats yet,** since they hold a read for a second. The other 384 servers had |
 | To 139.5 | Repeats a second, to holders and voters: 2,900 from the 240 servers of other shares, 2,400 from the returned zone's 144, and 2,600 from the range's own 48. Each voter sent about 1,200 replies a second, and accepted about 160 connections |
