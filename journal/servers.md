@@ -78,3 +78,37 @@ Four times the ranges cost no CPU that shows, and halve a jump on 24 nodes. A cl
 - That a slow statement's "network" was that. A hub's read of the clock was not counted as the clock's.
 - That a zone's machines without voters are spare. After its return they are all empty, and six became servers just before their voters came back.
 - That hiding the jump would be enough. Hubs spread a hot spot over all of them after a second, and one share's servers keep it. With under eight of those in a zone, that costs more seconds than jumps did.
+
+## The rules in detail, as of 0.6.0
+
+### The table
+
+| | With standing copies | Without |
+| --- | --- | --- |
+| When | Machines have under eight cores, which their nodes may use whole, and each zone has two spare ones for each share | Otherwise |
+| Shares | Whole [cells](../docs/internals/balancing.md#the-pool). Each takes at most a third of a node's memory, and 750,000 sensors for each core | One |
+| Servers in a zone | 24 cores for each share, as far as spare machines go. Where those are few, the nodes of one serve different shares. There are more if the load needs them | Enough to keep them about half busy, or under a third if they have one core, and at least three |
+| A server is replaced when | It is dead or draining. Also when its machine gains data or is kept waiting by its host, if another is spare | It is suspect, or its machine is kept waiting |
+| It reads | Its own copies | The voters, and [copies on demand](../docs/internals/replication.md#read-replicas) |
+
+A node with 500 requests a second of its own routes them itself. It reads the clock, and then the servers' copies if there are any.
+
+### A query
+
+Only a plain query of stored tables starts on a guess, and only under `READ COMMITTED` in a transaction that has written nothing.
+Any other statement first reads the clock through a server.
+
+The guessed time is never earlier than the statement's arrival, so `ts <= now()` misses nothing that was acknowledged before it.
+Each answer from the clock gives an upper bound on cluster time, and the guess is the closest.
+
+For each share, a node keeps links to two servers of its zone and one of another, and asks a later one while that is much quicker. It prefers one on its own machine.
+Nodes that share a first server have different seconds, so a slow server's work spreads over all the rest.
+
+### When a server fails
+
+| Event | Response |
+| --- | --- |
+| It is slow or paused | Reads are [hedged](../docs/internals/routing.md#slow-dead-and-lagging-nodes) to the second server and then the third, which are preferred for a while |
+| It dies, or stays silent | The next in the node's order takes its place at once |
+| It reaches no replica, or no majority of keepers | It says so after 400 ms, and the next is asked. That alone is no ground for `58000` |
+| It is overloaded | It refuses, and its nodes [hold back](../docs/internals/routing.md#overload) |

@@ -98,3 +98,17 @@ The demo now has eight nodes, each with too few reads to want a copy at once. In
 
 `TestASuddenHotSpotWaitsForNoCopyAndSparesTheVoters` allowed the voters ten reads in all, and now three from each node, as an independent check advised.
 `TestThereAreNoStandingCopiesByDefault` went with that default, and `TestAZoneKeepsStandingCopiesIfItNeedsThemAndHasRoom` succeeds it. Two tests expect other numbers of hubs and holders.
+
+## The rules in detail, as of 0.6.0
+
+### Slow machines
+
+A virtual machine is *slow* for five minutes once its host has withheld 30% of the time that it wants, and twice what is usual in its zone. At most about a third of a zone's nodes are.
+
+| What it sheds | When |
+| --- | --- |
+| Leadership | Within seconds of losing 15 points more than another voter |
+| Clients | While it is slow, its `/serving` answers 503 |
+| Its place as a server, a relay or a feeder of copies | While it is slow, if another machine is spare |
+| Its place as a keeper | Once two keepers are slow. A change stops the clock for a few syncs, and rounds wait for no one keeper |
+| Voters | After five minutes at 40%, and three times what is usual, and a second more for each MiB |

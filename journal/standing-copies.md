@@ -162,3 +162,24 @@ These guesses are untested, and are where to look first:
 
 `TestACrowdedVoterHasTheWholeTreeFollow` went with invitations, and the simulation's `standing_test.go` succeeds it. That was checked independently.
 The test of the hubs' tree was replaced, and those of their zones, their number and small cells were rewritten for the new rules. Nobody else has checked these.
+
+## The rules in detail, as of 0.6.0
+
+### Standing copies
+
+A server follows each range of its share as a [read replica](../docs/internals/replication.md#read-replicas), read or not. Packets would fill a small voter's core, so above six servers it feeds only the square root of their number, and those feed the rest. Each cell has other such roots.
+
+A copy with under 20 reads a second *dozes*: it gets its entries in bulk, six times a second, and no marks. A query wakes it as it arrives, so its mark comes while the clock is read. If its range closes on demand, it asks meanwhile for a stamp a little above the one that it expects.
+
+| Question | Answer |
+| --- | --- |
+| When are they made? | Once the number of sensors has been steady for a few seconds. A server loads a range at a time, on a fifth of its cores |
+| What if a range moves to another cell? | Its servers only change feeders. Later it changes shares, among a few every two minutes, and is asked for there once its new servers have had that long to load it |
+| Who is asked meanwhile? | A server says in gossip when it has its share. Until half of a zone's do, its nodes ask another zone's, or else their servers read the voters. One that lacks a range reads another's copy, and loads its own at once |
+| What if all copies are late or busy? | A node sends each voter one read a second, or one in three if that is late too, and more only as those are served. Reads that an overloaded server has refused get no more |
+| What if its feeder is late? | After 25 ms for each level, the copy moves to another, and returns later. A voter feeds about eight at most |
+| What if the zone is cut off? | Its servers drop their copies, and load them again from 10 s after its return |
+| What if memory is short? | A server loads no more once its data takes 37% of its budget, and drops copies at 40%. If most are short, the table gets more shares |
+| Which reads leave the copy alone? | Heavy ones of several ranges, and occasional ones of much history, which only the leader should cache |
+
+If a range without such copies answers slowly, each server sends it only about 25 reads a second, and the others wait up to a second for the server's own copy.
