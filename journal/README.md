@@ -3,6 +3,8 @@
 One entry for each key decision: the problem, what was tried, the numbers, and the wrong guesses. The figures
 here are from the time of each decision. Packages have the names that they had then; the architecture page has today's. Current figures are in [docs/performance.md](../docs/reference/performance.md).
 
+An entry's last section may be "The rules in detail, as of 0.6.0", with the thresholds and corner cases that the manual leaves out.
+
 ## The whole
 
 - [What other range-sharded stores do, and what Shoal takes](00-prior-art.md)
@@ -63,6 +65,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Packing data on a pool of nodes](placement.md)
 - [Hubs and copies on small machines](small-machines.md)
 - [Servers in place of hubs](servers.md), and [what it costs to feed them](feeding-servers.md)
+- [Falling back on the voters](falling-back.md)
 - [Hundreds of nodes on one machine](crowded-machines.md)
 - [Wake-ups: what many nodes on one machine pay for](wake-ups.md)
 

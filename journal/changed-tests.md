@@ -824,3 +824,19 @@ A model that wrote none of these changes read them against `23ab5073`.
 | The mix's judge of feeds, again | Stricter: only the one error, and only for a position from before reboots that could put it in doubt |
 | `node`'s `startWithHubs` | Right, and as strict. `TestQuietNodesWorkThroughHubs` had found two servers and panicked when it took the last three. The wait now also demands three, the fewest that a zone has. It still crashes three, with the same assertions. That a server was just being replaced is inferred, not shown |
 | `TestARefusedLineIsKeptAndCounted` | Right, and unchanged in the ordinary run. Under the race detector its read of megabytes got `53000` after 1.9 s, and no race was reported. **That run now skips all of it**, and covers refused lines only through smaller tests such as `TestPostsToASecondBucketWaitForAnAdmin` |
+
+## Steady tests, the servers' tree and tight cores
+
+Two models that wrote none of these changes read them against `e40e609f`.
+
+| Test | Verdict |
+| --- | --- |
+| The harness's expiring readings | As strict. The old retry could never succeed |
+| `eachRemoval` under synctest; fixed ports | The same statements and assertions |
+| Four cores for each package | The same assertions, with fewer interleavings |
+| Real nodes' files in memory, in CI | **Weaker in search.** No assertion changed, but syncs are free, so a kill seldom falls between an append and its sync. Injected slow disks, `scripts/check-promises` and runs outside CI still have that |
+| The differential test's `askAll` | Answers are compared as before. It may now ask five refused queries again, or one in a thousand |
+| `TestRelaysBoundTheClocksLoadAndFormNoCycle` | Stricter on hops, and looser on askers, as the new design is |
+| The simulation's tempos; `TestRandomHistoriesWithTotals` | Wider, and the same seeds play other histories |
+| Roll-ups' differential test | Wider. Its new workload was changed after one answer differed from PostgreSQL's. **That rounding was the cause is assumed, and not shown** |
+| `TestCheapWorkDoesNotWaitForCostly` | **Looser.** Nothing guards the first 6 s of a lone user's costly backlog |
