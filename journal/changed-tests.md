@@ -838,5 +838,5 @@ Two models that wrote none of these changes read them against `e40e609f`.
 | The differential test's `askAll` | Answers are compared as before. It may now ask five refused queries again, or one in a thousand |
 | `TestRelaysBoundTheClocksLoadAndFormNoCycle` | Stricter on hops, and looser on askers, as the new design is |
 | The simulation's tempos; `TestRandomHistoriesWithTotals` | Wider, and the same seeds play other histories |
-| Roll-ups' differential test | Wider. Its new workload was changed after one answer differed from PostgreSQL's. **That rounding was the cause is assumed, and not shown** |
+| Roll-ups' differential test | Wider. Its new workload was changed after one answer differed from PostgreSQL's. The old workload was then run again, and the cause is rounding: PostgreSQL sums two equal integrals to 12600.000001 and 12600.000000999999, so its `UNION` keeps a row more |
 | `TestCheapWorkDoesNotWaitForCostly` | **Looser.** Nothing guards the first 6 s of a lone user's costly backlog |
