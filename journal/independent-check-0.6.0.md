@@ -2,7 +2,7 @@
 
 A tester who wrote none of the store recorded clients' requests under faults, with [the harness](../docs/internals/harness.md), after the changes that followed `e40e609f`. The [second](#the-second-check-of-this-release) and [first](#the-first-check-of-this-release) checks of this release follow.
 
-**No run lost an acknowledged write, missed or doubled a row, or saw a node crash.** One found a `now()` that was up to 1.9 ms too early, which is fixed. Others failed on late refusals, lost snapshots or a slow recovery. No judge or limit was changed.
+**No run lost an acknowledged write, missed or doubled a row, or saw a node crash.** One found a `now()` that was up to 1.9 ms too early, which is fixed. Others failed on late refusals, lost snapshots, two stalled queries or a slow recovery. No judge or limit was changed.
 
 ## What is promised
 
@@ -27,6 +27,7 @@ So `server-tree` is new. It has 21 nodes and 2 ms on each message, and is inconc
 ## Every run that was begun
 
 Each had six cores of a machine of 32, but the starved ones, which had two. All shared one disk. Those of `46ffcb19` ran six at a time, at a load of about 220, and other tests used some of their cores.
+Those of `d47c5563`, which has the last fixes, also ran six at a time, with nothing beside them.
 
 | Commit | Seed | Run | Answers | Result |
 | --- | --- | --- | --- | --- |
@@ -46,6 +47,16 @@ Each had six cores of a machine of 32, but the starved ones, which had two. All 
 | `46ffcb19` | 12395 | `starved` | 7,203 | Passed |
 | `46ffcb19` | 15469 | `naps` | 2,549 | Passed |
 | `46ffcb19` | 29063 | `starved-hubs` | 7,841 | **Failed**. No recovery under load (find 5) |
+| `d47c5563` | 6068 | `server-tree` | 18,063 | Passed |
+| `d47c5563` | 16140 | `server-zones` | 17,299 | Passed |
+| `d47c5563` | 9000 | `upgrade` | 10,670 | Passed |
+| `d47c5563` | 25764 | `power` | 9,866 | Passed |
+| `d47c5563` | 6749 | `relayed` | 10,477 | Passed |
+| `d47c5563` | 31671 | `flood` | 1,917 | Passed |
+| `d47c5563` | 23085 | `starved-hubs` | 9,909 | Passed |
+| `d47c5563` | 23397 | `lone` | 19,870 | **Failed**. Two queries took 750 and 767 ms (find 7) |
+
+The runs `bench`, `rollback`, `rules`, `tables`, `grants`, `byhand`, `cursors`, `bucket`, `cold`, `mqtt`, `zombies` and the scenarios were not made. `hubs` has not passed, and it and `servers` were not repeated on `d47c5563`.
 
 ## Finds
 
@@ -54,10 +65,11 @@ Each had six cores of a machine of 32, but the starved ones, which had two. All 
 2. **Eighteen nodes on six crowded cores reply late.** Eleven of the 16 replies fell within one minute, in both runs. Nodes then logged that they stood still, and syncs of 50 to 300 ms.
    Four were scans of text that had no answer after 5 s, most of which went to queues and to waiting for other nodes. The other twelve were refusals after 2.1 to 4.2 s, and were not traced one by one. The promises allow both for a starved node.
 3. **A paced commit of rows counts as a bulk load.** Sixty sessions inserted 200 to 5,000 rows at a time, beside 8,000 queries a second, while two of their range's voters were paused three times. All 1,577 commits were whole or absent, as their replies said.
-   Commits of up to 1,000 rows ended within 1.82 s of meeting the outage, but up to 5.2 s after they arrived. Two of 78 with 5,000 rows took 2.10 and 2.36 s from meeting it. The five nodes had one core each, and were full.
+   Commits of up to 1,000 rows ended within 1.82 s of meeting the outage, but up to 5.2 s after they arrived. Two of 78 with 5,000 rows took 2.10 and 2.36 s from meeting it. The five nodes had one core each, which they shared with the clients.
 4. **Young snapshots get `72000` after reboots**, as in every release. The promises allow it and the judge does not.
 5. **Eighteen nodes on two cores, which other tests used too, kept refusing with `53000`** for a minute after a reshaping. They recovered once the load stopped. One stream's last write was never acknowledged, which fails the audit too. Whether an older build does better was not tried.
 6. **A keeper's own stall could put its cluster time forward**, for a round. This was found by reading: its wall clock was read later than the moment that the sample was dated by. `a32f8250` fixes it.
+7. **Two queries waited for a node whose messages took 700 ms.** One read a line, and one the whole fleet. Their nodes logged 703 ms for the network, so no hedge answered. That fits the known issue of heavy reads, as in the second check, but that they counted as heavy was not shown.
 
 ## Counts that were one too low
 
