@@ -104,8 +104,9 @@ func TestARestoreWaitsForAClusterThatIsRestarting(t *testing.T) {
 	}
 	defer holder.Close()
 	target := client.Target{strings.Replace(c.SQLURL(0), holder.RemoteAddr().String(), holder.LocalAddr().String(), 1)}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
+	// A dial would end at a deadline by itself, before the context says that it has passed.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(time.Second, cancel).Stop()
 	if _, err := backup.Restore(ctx, target, dir, backup.Options{}); err == nil || ctx.Err() == nil {
 		t.Errorf("it ended at once with %v", err)
 	}
