@@ -34,7 +34,11 @@ place stores only what is new. With --follow it then saves every change until it
 		Example: `  shoal backup --cluster ./cluster ./backups
   shoal backup --cluster ./cluster s3://plant-backups/shoal --follow`,
 	})
+	// --take-over lets a replacement keep its predecessor's place; that has no gain to measure. It is off because an empty cluster's backup
+	// would become the newest, and a pruning would delete the real ones. Give it once, after a restore or a recovery. See journal/backup.md.
 	command.Flags().BoolVar(&options.TakeOver, "take-over", false, "go on after the backups of a cluster that this one has replaced")
+	// --follow lets a restore reach any moment, and not only a backup's. It is off because the command then never ends, and every table
+	// pays for a feed (catalog.Feed). Turn it on, as a service, where mistakes must be undone. See journal/undo.md.
 	follows := command.Flags().Bool("follow", false, "keep running, and save every change, so that a restore can reach any moment")
 	every := command.Flags().Duration("every", time.Hour, "with --follow, how often to take another backup, which bounds what a restore replays")
 	once := command.RunE
@@ -67,6 +71,8 @@ is checked first, and nothing is written from a backup that is damaged or incomp
   shoal restore --cluster ./cluster ./backups --at '2026-03-01 14:05:09' --table work_orders --as undo --where "plant = 'p01'"`,
 	})
 	addAtFlag(command, options)
+	// --skip-verify halves what a restore reads of history; the time saved was not measured. It is off because damage is then found only
+	// after some tables are written. Turn it on when shoal backup verify has just passed, or reads cost money. See journal/switches.md.
 	command.Flags().BoolVar(&options.SkipVerify, "skip-verify", false, "check history only as it is loaded, which reads it once in place of twice")
 	command.Flags().StringArrayVar(&options.Tables, "table", nil, "restore only this table, which must be absent or empty; may be repeated")
 	command.Flags().Func("as", "restore the data of that table alone, into a new one with this `name`", setText(&options.As))
@@ -159,6 +165,8 @@ type transfer func(context.Context, client.Target, string, backup.Options) (*bac
 func withTransfer(run transfer, verb string, options *backup.Options, command *cobra.Command) (*cobra.Command, *targetFlags) {
 	command.Args = cobra.ExactArgs(1)
 	command.Flags().IntVar(&options.Streams, "streams", options.Streams, "files that are copied at once")
+	// --no-users keeps the hashes of secrets out; that has no gain to measure. It is off because a restored cluster would then let none
+	// of its clients in. Turn it on for a copy that others may read, or for a test cluster. See journal/switches.md.
 	command.Flags().BoolVar(&options.NoUsers, "no-users", false, "leave out users and tokens")
 	flags := addTargetFlags(command)
 	command.RunE = flags.run(func(command *cobra.Command, target client.Target, args []string) error {

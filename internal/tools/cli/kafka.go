@@ -36,6 +36,8 @@ are in rejected_readings, and what it cannot read is in shoal.refused_lines.`,
 	flags.StringVar(&f.RecordKey, "record-key", "", "the `pattern` of the records' keys, as in {plant}/{line}/{device} (default they name nothing)")
 	flags.StringVar(&f.Format, "format", "json", "json or line")
 	flags.StringVar(&f.Group, "group", "", "the consumer group (default one of this cluster and --table)")
+	// --broker-tls encrypts records and passwords; that has no gain to measure. It is off because an address does not say whether its
+	// listener has TLS. Turn it on for one whose certificate the system trusts. See journal/switches.md.
 	flags.BoolVar(&f.usesTLS, "broker-tls", false, "use TLS to the brokers, as --broker-ca and --broker-cert do too")
 	flags.StringVar(&f.Brokers.Mechanism, "sasl", "scram-sha-512", "how --broker-user logs in: plain, scram-sha-256 or scram-sha-512")
 	f.addTo(flags, &f.Settings)

@@ -37,6 +37,8 @@ doubt are in rejected_readings, and what it cannot read is in shoal.refused_line
 	flags.StringVar(&f.Format, "format", "json", "json, line or sparkplug")
 	flags.StringVar(&f.ClientID, "client-id", "", "name of the session in which the broker keeps messages (default the last one with these topics)")
 	flags.StringVar(&f.StateDir, "state-dir", "", "`folder` in which to remember the session and Sparkplug's metrics (default ~/.local/state/shoal/mqtt)")
+	// --allow-qos-0 serves a broker that cannot keep messages; that has no gain to measure. It is off because each outage then loses
+	// readings. Turn it on when a refusal names it and gaps are acceptable. See journal/bugs/a-subscription-of-qos-0-was-taken-in-silence.md.
 	flags.BoolVar(&f.AllowsQoS0, "allow-qos-0", false, "go on if the broker grants only QoS 0 or keeps no session, with which messages can be lost")
 	flags.StringVar(&f.HostID, "host-id", "shoal", "the primary host's id, as Sparkplug's edge nodes know it")
 	f.addTo(flags, &f.Settings)

@@ -92,11 +92,11 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	// See journal/wake-ups.md.
 	flags.IntVar(&o.firstCore, "first-core", -1, "pin the node to --cores cores, from this one")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
-	// JSON logs are for a collector that parses them, and are off because text is easier to read. No gain was measured, and the
-	// journal has no entry.
+	// JSON logs are for a collector that parses them, and are off because text is easier to read. No gain was measured.
+	// See journal/switches.md.
 	flags.BoolVar(&o.logJSON, "log-json", false, "log JSON lines instead of text")
 	// A faults file lets a test slow, fill or cut off a node from outside, so only fault tests should name one. It has no gain
-	// to measure, and no entry in the journal.
+	// to measure. See journal/one-harness.md.
 	flags.StringVar(&o.faultsFile, "faults-file", "", "file through which shoal torture damages this node")
 	cobra.CheckErr(flags.MarkHidden("faults-file"))
 	// Sealing within seconds lets a short fault test meet seals, merges and repairs. It makes many small files, and keeps none
@@ -104,7 +104,8 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.sealSoon, "seal-soon", false, "seal, merge and repair history within seconds, as shoal torture needs")
 	cobra.CheckErr(flags.MarkHidden("seal-soon"))
 	flags.BoolVar(&o.config.StandingCopies, "standing-copies", true, "let the servers of a large cluster of small machines keep copies of all ranges")
-	// This lets a fault test on one host meet standing copies. Otherwise they would only cost memory and CPU. See journal/standing-copies.md.
+	// This lets a fault test on one host meet servers' standing copies. It is off because there they only cost memory and CPU, so only
+	// tests should ask for it. See journal/servers.md.
 	flags.IntVar(&o.config.StandingShares, "standing-shares", 0, "keep standing copies in this many shares on any machines, as shoal torture needs")
 	cobra.CheckErr(flags.MarkHidden("standing-shares"))
 }

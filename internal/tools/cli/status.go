@@ -65,6 +65,7 @@ func newStatusCommand() *cobra.Command {
 		Example: `  shoal status --cluster ./cluster`,
 		Args:    cobra.NoArgs,
 	}
+	// JSON is for programs, and is off because tables are easier to read. It has no gain to measure. See journal/switches.md.
 	asJSON := command.Flags().Bool("json", false, "print one JSON object, with a list of rows for each section")
 	command.RunE = addTargetFlags(command).run(func(command *cobra.Command, target client.Target, _ []string) error {
 		return target.With(command.Context(), 0, func(connection *pgx.Conn) error {

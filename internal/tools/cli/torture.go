@@ -86,6 +86,8 @@ func newMixCommand() *cobra.Command {
 	flags.StringVar(&config.New.Program, "program", "", "the `program` that it runs (default: this one)")
 	flags.IntVar(&config.New.Nodes, "nodes", 5, "its size")
 	flags.IntVar(&config.New.BasePort, "base-port", 11000, "the first of its ports (0 picks free ones)")
+	// --disks lets a power cut drop what was not synced. It is off because mounting images needs root. Turn it on for the fault powercut.
+	// See journal/independent-check-power-and-floods.md.
 	flags.BoolVar(&config.Disks, "disks", false, "give each of its nodes an ext4 image, as the fault powercut needs")
 	flags.StringVar(&config.Cluster, "cluster", "", "the `folder` of a local cluster that already runs, in place of a new one")
 	flags.StringVar(&config.Faults, "faults", "none", "all, none, or some of "+strings.Join(nemesis.Names(), ","))
@@ -93,6 +95,8 @@ func newMixCommand() *cobra.Command {
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "length of the load; extended until each fault has had a turn")
 	flags.Uint64Var(&config.Seed, "seed", 1, "the seed of the loads and the faults")
 	flags.IntVar(&config.QPS, "qps", 600, "queries a second, over all nodes")
+	// --starved lets a run on too few cores be judged, which has shown wrong answers that others missed. It is off because it excuses
+	// late replies. Turn it on only where the nodes are starved on purpose. See journal/independent-check.md.
 	flags.BoolVar(&config.Starved, "starved", false, "the nodes lack CPU: judge answers, crashes and recovery, and only count missed deadlines")
 	flags.StringVar(&config.Lead, "lead", "", "shoal.lead, such as 0ms (default: it is left alone)")
 	flags.DurationVar(&config.NetDelay, "net-delay", 0, "added to every message between nodes, in whole milliseconds")

@@ -90,6 +90,8 @@ func (l *layout) findPorts() (err error) {
 func (l *layout) keysDir() string { return filepath.Join(l.config.Dir, "keys") }
 
 // authority returns the file of the certificate that signed the nodes' own, or "" if clients need no TLS.
+// SHOAL_TLS=on is for trying clients as they would meet a deployed cluster, and is off because loopback needs none. It has no gain
+// to measure. See journal/switches.md.
 func (l *layout) authority() string {
 	if os.Getenv("SHOAL_TLS") != "on" {
 		return ""

@@ -118,7 +118,9 @@ type Table struct {
 	// StoresLate lets any writer do so, and lets an upsert correct a value. A replay after an outage then needs no operator. It is
 	// off by default, since it waives the order of readings. Turn it on if senders replay. See journal/late-readings.md.
 	StoresLate bool `json:",omitempty"`
-	// ArchiveAfter is the age at which a series table's segments move to the archive, or 0.
+	// ArchiveAfter is the age at which a series table's segments move to the archive, or 0. History can then outgrow the disks.
+	// It is off by default, since it needs a bucket, and a first read from there takes hundreds of milliseconds in place of a few.
+	// Turn it on for history that is long and seldom read. See journal/bucket.md.
 	ArchiveAfter time.Duration `json:",omitempty"`
 	// ReorderWindow is how long a series table's readings wait at their leader for older ones. It is off by default, since every
 	// write then takes that much longer. Turn it on for senders whose requests overlap. See journal/reorder-window.md.
@@ -222,7 +224,8 @@ type Settings struct {
 	Timeouts       TimeoutSettings `json:",omitzero"`
 	// Archive is empty, or the address of the last of the catalog's Archives.
 	Archive string `json:",omitzero"`
-	// BackupChanges is the Feed.Backup of every table. It needs cluster version 7.
+	// BackupChanges is the Feed.Backup of every table. It needs cluster version 7. It lets a backup follow the cluster, and is off by
+	// default for what a Feed costs. shoal backup --follow turns it on. See journal/undo.md.
 	BackupChanges time.Duration `json:",omitzero"`
 	// RepairRate is 0 until it is set.
 	RepairRate int64 `json:",omitzero"`

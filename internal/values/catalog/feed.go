@@ -9,6 +9,9 @@ import (
 )
 
 // Feed says that a table's changes are logged. The zero Feed is none. It needs cluster version 7.
+//
+// A feed tells readers of each change without polling the table. Tables have none by default, since it stores each change again:
+// at 500,000 readings a second a node took 0.71 cores in place of 0.58. Turn it on for a table that is followed. See journal/changes.md.
 type Feed struct {
 	// Period is for how long shoal.changes can read a change, and Backup for how long a backup can. Either may be 0.
 	Period time.Duration
