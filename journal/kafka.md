@@ -20,7 +20,7 @@ The package `bridge` has what `shoal mqtt` knew of payloads and of posting. `sho
 
 ## Two records that get one time
 
-Equal readings with no time were dropped as repeats if their records shared a millisecond and were not neighbours in one partition. A time has ten spare bits, which cannot hold a topic, a partition and an offset, and a commit's 4 KiB cannot hold which times are taken. Only the last option was built.
+Equal readings with no time were dropped as repeats if their records shared a millisecond and were not neighbours in one partition. A time has ten spare bits, which cannot hold a topic, a partition and an offset, and a commit's 4 KiB cannot hold which times are taken. At first only the last option was built.
 
 | Option | Against it |
 | --- | --- |
@@ -32,8 +32,7 @@ Equal readings with no time were dropped as repeats if their records shared a mi
 | The cluster keeps repeats as rejected | Each replay would bury the true cases |
 | **A receipt: the line also names its record, as a text** | It costs a text for each line. But it has no state, moves no time, and a replay repeats it exactly |
 
-The second reading is accounted for, and not saved. Trying the next microsecond after a receipt's conflict would save it, and would need the receipts posted first.
-A receipt is named as its line's other fields are, so it misses one sensor that two producers spell differently, as `sensor=a value=1` and `a=1`. One for each device would conflict whenever two of its sensors share a millisecond in two partitions, and one for each field would double every record.
+The second reading was then accounted for, and not saved.
 A record with no timestamp got the time of reading, so a replay doubled it. Its untimed readings are now refused.
 
 `-bench Consumer/untimed -benchtime 1000000x` on 2 cores, alternately, in thousands of readings a second. Bytes and memory were not measured.
@@ -42,6 +41,37 @@ A record with no timestamp got the time of reading, so a replay doubled it. Its 
 | --- | --- | --- |
 | 1 | 372, 483, 330 | 114, 182, 130 |
 | 10 | 562, 489, 552 | 495, 439, 560 |
+
+## Saving the second reading
+
+Receipts hid how common that was. Six producers, in pairs whose clocks were 0.5 s apart, took turns at sending up to 50 records, about 12 to a millisecond, for 60 devices in 4 partitions. Twelve members came and went, and a third of the time commits were dropped. Of 152,998 records, 11,233 were not saved. Now all are, in order, and nothing is rejected.
+
+No rule with bounded state can be both exact and true to the timestamps, since any millisecond may come again. So three small rules share the work:
+
+| Rule | What it ends |
+| --- | --- |
+| The commit holds the 250 runs of microseconds that were used last, in place of one | Meetings within a partition. Rejecting this for slow clocks was a wrong guess: the runs are kept by their last use, and not by their time |
+| Each partition has a shift: the bits of its number reversed, mixed with its topic's hash | Meetings between partitions, until one has more records in a millisecond than its share: 32 each, for 16 partitions. It does not depend on their count, which was the fault of equal shares. Two topics' shifts can be close or equal |
+| A receipt for each reading, in place of each line | Silence. A line's receipt missed `sensor=a value=1` beside `a=1`, and was late if a device's fields came out of step |
+
+These were reasoned through, and not built:
+
+| Option | Against it |
+| --- | --- |
+| Post receipts first, and try the next microsecond after a conflict | By default the next one is `late` once a later receipt is saved. So a device would need a round trip for each record, and each try would leave a rejected row |
+| Start a forgotten millisecond above all that the forgotten ones used | That count never forgets. After a tool has set an offset, a slow producer's readings would all get other times, and be doubled. The runs agree again after 250 milliseconds |
+| Read some records again on taking a partition, in place of the metadata | Retention and compaction change what is there |
+| One receipt for each device | It is late or a conflict whenever a device's sensors have partitions of their own |
+| The range picks the microsecond | It would be exact, but needs a new command and a stored identity for each reading |
+
+`-bench 'Consumer/(untimed|json)' -benchtime 1000000x` on 2 cores of a busy machine, alternately, in thousands of readings a second. The receipts are the cost. Bytes and memory were not measured.
+
+| Readings in a record | Before | After |
+| --- | --- | --- |
+| 1, with a time | 243, 258, 253 | 259, 243, 280 |
+| 10, with a time | 432, 429, 432 | 427, 425, 438 |
+| 1, with none | 81, 89, 82 | 86, 80, 90 |
+| 10, with none | 280, 301, 329 | 118, 141, 131 |
 
 ## Figures
 

@@ -3,6 +3,7 @@ package lineproto
 import (
 	"bytes"
 	"errors"
+	"iter"
 )
 
 // EntryLength measures the first entry of a text. One that breaks the syntax is only its first line, so that an
@@ -23,6 +24,23 @@ func EntryLength(text []byte) (length int, whole bool) {
 func entryStart(text []byte) (start int, isEntry bool) {
 	start = blanks(text)
 	return start, start < len(text) && text[start] != '\n' && text[start] != '#'
+}
+
+// FieldKeys yields those of an entry, until its syntax breaks. With each it says whether the entry has the tag "sensor".
+func FieldKeys(entry []byte) iter.Seq2[[]byte, bool] {
+	return func(yield func([]byte, bool) bool) {
+		s, hasSensor := scanner{cursor: cursor{text: entry}}, false
+		key, err := s.measurement()
+		for key != nil {
+			key, _, err = s.tag()
+			hasSensor = hasSensor || string(key) == roleKeys[sensorTag]
+		}
+		for err == nil {
+			if key, _, err = s.field(); key == nil || !yield(key, hasSensor) {
+				return
+			}
+		}
+	}
 }
 
 var errOpenQuote = errors.New("a string is not closed")

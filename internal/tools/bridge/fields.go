@@ -133,7 +133,7 @@ func (f *JSONFormat) addLines(names *[4]string, status string, values []member, 
 		if code >= 0 && code/lineFields != from/lineFields {
 			line = append(values[code].appendField(line), ',')
 		}
-		f.out.Lines = AppendTime(append(line[:len(line)-1], receipt...), nanos)
+		f.out.Lines = AppendTime(appendReceipts(line[:len(line)-1], len(f.out.Lines)+int(reason), receipt), nanos)
 	}
 }
 

@@ -78,6 +78,25 @@ func AppendStatus(line []byte, sensor, status string) []byte {
 	return AppendString(append(AppendTag(line, "sensor", quality.Sensor(sensor)), " value="...), status)
 }
 
+// appendReceipts continues the line from start on with a Message's Receipt for each field.
+// Its sensor is the field's, a dot and the receipt's key, however the line spells that.
+func appendReceipts(lines []byte, start int, receipt []byte) []byte {
+	if len(receipt) == 0 {
+		return lines
+	}
+	for key, hasSensor := range lineproto.FieldKeys(lines[start:]) {
+		// The field "value" adds nothing to a name that the line's tag or its token's map gives.
+		isValue := string(key) == "value"
+		if isValue {
+			lines = append(append(lines, ','), receipt...)
+		}
+		if !isValue || !hasSensor {
+			lines = append(append(appendName(append(lines, ','), string(key)), '.'), receipt...)
+		}
+	}
+	return lines
+}
+
 // AppendTime ends a line.
 func AppendTime(dst []byte, nanos int64) []byte {
 	return append(strconv.AppendInt(append(dst, ' '), nanos, 10), '\n')
@@ -132,7 +151,7 @@ func (f LineFormat) appendEntry(out *Batch, m *Message, entry []byte, names *[4]
 	case m.Retained:
 		return ErrRetained
 	default:
-		out.Lines = AppendTime(append(append(out.Lines, entry[keyEnd:]...), m.Receipt...), m.Arrived)
+		out.Lines = AppendTime(appendReceipts(append(out.Lines, entry[keyEnd:]...), start, m.Receipt), m.Arrived)
 	}
 	if length, whole := lineproto.EntryLength(out.Lines[start:]); !whole || start+length != len(out.Lines) {
 		return errors.New("a string is not closed")

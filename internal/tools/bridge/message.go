@@ -27,8 +27,8 @@ type Message struct {
 	Arrived int64
 	// CountsFromArrival is set by a Decoder that has made other times of Arrived.
 	CountsFromArrival bool
-	// Receipt is empty, or a comma and a field that no other message has. It joins each line whose time is made of Arrived.
-	// If two messages get one time, the cluster then keeps a conflict, even where their readings are equal.
+	// Receipt is empty, or a field that no other message has. It is saved beside each reading whose time is made of Arrived.
+	// If two messages give a sensor one time, the cluster then keeps a conflict, even where their readings are equal.
 	Receipt []byte
 }
 

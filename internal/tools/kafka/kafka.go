@@ -4,7 +4,7 @@
 //  1. No record is saved after a later one of its partition, unless it is deferred.
 //  2. An offset is committed only once all before it are saved, rejected or recorded as refused.
 //  3. A record gives the same lines whenever it is read, so reading it again, or in two members at once, changes nothing.
-//  4. A line that gets its time from its record names that record, so no other record passes for a repeat of it.
+//  4. A reading that gets its time from its record has a text that names that record, so no other record passes for a repeat of it.
 //
 // One goroutine polls and has a few lanes decode, another saves, and a third commits.
 package kafka

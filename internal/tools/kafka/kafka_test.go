@@ -48,7 +48,7 @@ func TestTopicsAndKeysGiveLinesTheNamesThatTheyLack(t *testing.T) {
 	}
 	r.start()
 	r.awaitCommitted(3)
-	r.expect(everything, "own/l/d a 0 1", "own/l/e a 5 2", "p1/l/d a 0 1", "p1/l/e a 5 2", "p2/l/d a 0 1", "p2/l/e a 5 2")
+	r.expect(everything, "own/l/d a 0 1", "own/l/e a 5 2", "p1/l/d a 150 1", "p1/l/e a 5 2", "p2/l/d a 30 1", "p2/l/e a 5 2")
 }
 
 // gate stands before the cluster, and answers posts of readings with 503 while it is shut.
@@ -208,7 +208,7 @@ func TestRecordsThatTheBrokerDeletedUnreadAreRecorded(t *testing.T) {
 	r.must(r.brokers.DeleteRecords(topic, 0, 3))
 	stop = r.start()
 	r.awaitCommitted(4)
-	r.expect("SELECT reason FROM shoal.refused_lines", "telemetry, partition 0: a gap: the broker deleted the offsets from 1 to 2 before they were read")
+	r.expect("SELECT reason FROM shoal.refused_lines", topic+", partition 0: a gap: the broker deleted the offsets from 1 to 2 before they were read")
 	if counts, err := stop(); err != nil || counts.Missed != 2 {
 		t.Error(counts, err)
 	}

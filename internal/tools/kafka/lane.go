@@ -57,7 +57,7 @@ func (l *lane) decode(a *arrival) {
 	l.out.Counts.Messages++
 	refused := len(l.out.Refused)
 	l.receipt = appendReceipt(l.receipt[:0], a.Record)
-	m := bridge.Message{Topic: a.Topic, Payload: withoutSchemaID(a.Value), Source: l.sources.of(a.Record), Arrived: a.nanos(), Receipt: l.receipt}
+	m := bridge.Message{Topic: a.Topic, Payload: withoutSchemaID(a.Value), Source: l.sources.of(a.Record), Arrived: a.nanos, Receipt: l.receipt}
 	if !isStamped(a.Record) {
 		// The present time helps to read a value's own. A reading that got it would be doubled by a replay.
 		m.Retained, m.Arrived = true, time.Now().Truncate(time.Microsecond).UnixNano()
@@ -74,7 +74,7 @@ func (l *lane) decode(a *arrival) {
 
 // appendReceipt spells a bridge.Message's Receipt. A topic's name has nothing to escape.
 func appendReceipt(dst []byte, record *kgo.Record) []byte {
-	dst = append(append(dst, `,kafka_record="`...), record.Topic...)
+	dst = append(append(dst, `kafka_record="`...), record.Topic...)
 	dst = strconv.AppendInt(append(dst, '/'), int64(record.Partition), 10)
 	return append(strconv.AppendInt(append(dst, '/'), record.Offset, 10), '"')
 }

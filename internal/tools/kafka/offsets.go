@@ -20,10 +20,6 @@ import (
 const (
 	commitEvery   = 250 * time.Millisecond
 	commitTimeout = 5 * time.Second
-	// latestMillis is in 2255, and still fits nanoseconds. The cluster rejects it as it does any time that is far ahead.
-	latestMillis = 9e12
-	// runFormat is that of a commit's metadata.
-	runFormat = "shoal %d+%d"
 )
 
 type partitionID struct {
@@ -36,41 +32,32 @@ func (id partitionID) String() string { return fmt.Sprintf("%s, partition %d", i
 // partition is one for as long as it stays assigned.
 type partition struct {
 	partitionID
-	// read belongs to the reader. The others are under the lock of offsets.
-	read, saved, committed position
+	// next and taken belong to the reader. next is the offset that it expects, or negative if that is not known.
+	next  int64
+	taken taken
+	// saved and committed are under the lock of offsets.
+	saved, committed position
 }
 
 // position is a place in a partition.
 type position struct {
 	*partition
-	// next is the offset that follows it, or negative if that is not known. epoch is its leader's.
-	next  int64
-	epoch int32
-	// millis is the timestamp of the record before it, and ahead the microseconds beyond that which keep it after its predecessors.
-	// They are committed with the offset, so that whoever reads on counts the same.
-	millis, ahead int64
+	// offset is the one that follows it, and epoch its leader's. metadata has what was taken before it.
+	offset   int64
+	epoch    int32
+	metadata string
 }
 
-// nanos is the time of the last record's readings that have none. Consecutive records of one millisecond stay apart, and in order.
-func (p position) nanos() int64 {
-	return p.millis*int64(time.Millisecond) + p.ahead*int64(time.Microsecond)
-}
-
-// isStamped reports whether its producer or broker gave a record a timestamp.
-func isStamped(record *kgo.Record) bool { return record.Timestamp.UnixMilli() >= 0 }
-
-func (p *partition) advance(record *kgo.Record) position {
-	next := position{partition: p, next: record.Offset + 1, epoch: record.LeaderEpoch, millis: min(record.Timestamp.UnixMilli(), latestMillis)}
-	if !isStamped(record) {
-		next.millis = p.read.millis
-	}
+// advance passes a record, and returns the time of its readings that have none, in Unix nanoseconds. That is 0 if it is not stamped.
+func (p *partition) advance(record *kgo.Record) int64 {
 	// The client goes back if a broker has lost records.
-	if next.millis >= p.read.millis && record.Offset >= p.read.next {
-		const microsPerMilli = 1000
-		next.ahead = max(p.read.ahead+1-(next.millis-p.read.millis)*microsPerMilli, 0)
+	if record.Offset < p.next {
+		p.taken = nil
 	}
-	p.read = next
-	return next
+	if p.next = record.Offset + 1; !isStamped(record) {
+		return 0
+	}
+	return p.taken.take(record.Timestamp.UnixMilli())*int64(time.Microsecond) + int64(p.shift())
 }
 
 // latest keeps the last of each partition's positions.
@@ -117,10 +104,9 @@ func (o *offsets) resume(_ context.Context, _ *kgo.Client, fetched *kmsg.OffsetF
 	defer o.mu.Unlock()
 	for _, topic := range fetched.Topics {
 		for _, committed := range topic.Partitions {
-			p := &partition{partitionID: partitionID{topic.Topic, committed.Partition}, read: position{next: committed.Offset}}
+			p := &partition{partitionID: partitionID{topic.Topic, committed.Partition}, next: committed.Offset}
 			if committed.Metadata != nil {
-				// An offset that some tool has set has none.
-				_, _ = fmt.Sscanf(*committed.Metadata, runFormat, &p.read.millis, &p.read.ahead)
+				p.taken = takenOf(*committed.Metadata)
 			}
 			o.assigned[p.partitionID] = p
 		}
@@ -134,7 +120,7 @@ func (o *offsets) partition(topic string, number int32) *partition {
 	defer o.mu.Unlock()
 	id := partitionID{topic, number}
 	if o.assigned[id] == nil {
-		o.assigned[id] = &partition{partitionID: id, read: position{next: -1}}
+		o.assigned[id] = &partition{partitionID: id, next: -1}
 	}
 	return o.assigned[id]
 }
@@ -188,7 +174,7 @@ func (o *offsets) commit(ctx context.Context, client *kgo.Client) {
 		if wanted[id.topic] == nil {
 			wanted[id.topic] = map[int32]kgo.EpochOffset{}
 		}
-		wanted[id.topic][id.number] = kgo.EpochOffset{Epoch: p.epoch, Offset: p.next}
+		wanted[id.topic][id.number] = kgo.EpochOffset{Epoch: p.epoch, Offset: p.offset}
 	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
@@ -196,7 +182,7 @@ func (o *offsets) commit(ctx context.Context, client *kgo.Client) {
 		for _, topic := range request.Topics {
 			for i := range topic.Partitions {
 				p := due[partitionID{topic.Topic, topic.Partitions[i].Partition}]
-				topic.Partitions[i].Metadata = new(fmt.Sprintf(runFormat, p.millis, p.ahead))
+				topic.Partitions[i].Metadata = &p.metadata
 			}
 		}
 		return nil

@@ -25,10 +25,11 @@ type parcel struct {
 	reached []position
 }
 
-// arrival is a record in its place. Its position is the one after it.
+// arrival is a record in its partition. nanos is what advance has given it.
 type arrival struct {
 	*kgo.Record
-	position
+	partition *partition
+	nanos     int64
 }
 
 // reader turns what has been fetched into parcels.
@@ -74,7 +75,7 @@ func (r *reader) read(ctx context.Context, parcels chan<- *parcel) (err error) {
 	return err
 }
 
-// poll appends the next records. No partition changes hands until they have their places.
+// poll appends the next records. No partition changes hands until they are bound to theirs.
 func (r *reader) poll(ctx context.Context, polled []arrival) (_ []arrival, refusal error) {
 	fetches := r.client.PollRecords(ctx, pollRecords)
 	defer r.client.AllowRebalance()
@@ -87,12 +88,12 @@ func (r *reader) poll(ctx context.Context, polled []arrival) (_ []arrival, refus
 		}
 		r.hasWorked = true
 		p := r.offsets.partition(fetched.Topic, fetched.Partition)
-		if lost := min(fetched.LogStartOffset, fetched.Records[0].Offset) - p.read.next; lost > 0 && p.read.next >= 0 {
+		if lost := min(fetched.LogStartOffset, fetched.Records[0].Offset) - p.next; lost > 0 && p.next >= 0 {
 			r.notes.Counts.Missed += lost
-			r.notes.Record(p.String(), nil, fmt.Errorf("a gap: the broker deleted the offsets from %d to %d before they were read", p.read.next, p.read.next+lost-1))
+			r.notes.Record(p.String(), nil, fmt.Errorf("a gap: the broker deleted the offsets from %d to %d before they were read", p.next, p.next+lost-1))
 		}
 		for _, record := range fetched.Records {
-			polled = append(polled, arrival{record, p.advance(record)})
+			polled = append(polled, arrival{Record: record, partition: p})
 		}
 	})
 	return polled, refusal
@@ -119,14 +120,13 @@ func (r *reader) decodeSome(ctx context.Context, polled []arrival) (next *parcel
 	const restOfLine = 32
 	for bytes := 0; len(polled) > 0 && bytes < bridge.BatchBytes; polled = polled[1:] {
 		a := &polled[0]
+		a.nanos = a.partition.advance(a.Record)
 		if bytes += len(a.Key) + len(a.Value) + restOfLine; !a.Attrs.IsControl() {
 			l := r.laneOf(a)
 			l.records = append(l.records, a)
 		}
-		if last := len(next.reached) - 1; last >= 0 && next.reached[last].partition == a.partition {
-			next.reached[last] = a.position
-		} else {
-			next.reached = append(next.reached, a.position)
+		if len(polled) == 1 || polled[1].partition != a.partition || bytes >= bridge.BatchBytes {
+			next.reached = append(next.reached, position{a.partition, a.Offset + 1, a.LeaderEpoch, a.partition.taken.metadata()})
 		}
 	}
 	var decoding errgroup.Group

@@ -17,7 +17,8 @@ import (
 	"shoal/internal/tools/bridge"
 )
 
-const topic, group = "telemetry", "plant"
+// The first partition of this topic has no shift.
+const topic, group = "telemetry81", "plant"
 
 // sent is 2024-03-13T10:00:00Z.
 var sent = time.Unix(1710324000, 0)
