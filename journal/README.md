@@ -1,9 +1,10 @@
 # Journal
 
 One entry for each key decision: the problem, what was tried, the numbers, and the wrong guesses. The figures
-here are from the time of each decision. Packages have the names that they had then; the architecture page has today's. Current figures are in [docs/performance.md](../docs/reference/performance.md).
+here are from the time of each decision. Packages have the names that they had then; the architecture page has today's. Current figures are in [the manual](../docs/reference/performance.md).
 
 An entry's last section may be "The rules in detail, as of 0.6.0", with the thresholds and corner cases that the manual leaves out.
+An entry whose design is gone, wholly or in part, says so at its top. Older entries say *hub* for today's server, and *follower* for a read replica.
 
 ## The whole
 
@@ -19,6 +20,8 @@ An entry's last section may be "The rules in detail, as of 0.6.0", with the thre
 - [Fragments that grow](growing-fragments.md)
 - [One migration](one-migration.md)
 - [Background jobs, and cutting the large types](upkeep.md)
+- [Switches that are off by default](switches.md)
+- [What the manual and the changelog keep](the-manual.md)
 
 ## Time and replication
 
@@ -40,7 +43,7 @@ An entry's last section may be "The rules in detail, as of 0.6.0", with the thre
 - [Catching up: a voter that lacks history commits nothing](catching-up.md)
 - [The peer transport](transport.md)
 - [Two thousand nodes that start at once](joining.md)
-- [Keeping 2,000 gateways from calling one node](detours.md)
+- [Keeping 2,000 gateways from calling one node](detours.md) (gone)
 - [Followers in place of read replicas](followers.md)
 - [Applying ranges side by side](parallel-apply.md)
 
@@ -55,10 +58,10 @@ An entry's last section may be "The rules in detail, as of 0.6.0", with the thre
 - [One deadline for a request](one-deadline.md)
 - [Telling a missing majority from busy nodes](missing-or-busy.md)
 - [Commits across ranges take the stamp of their decision](transactions.md)
-- [Why a larger cluster served less, and hubs](hubs.md) (replaced by servers)
+- [Why a larger cluster served less, and hubs](hubs.md) (gone)
 - [A jump of the hot spot, on small machines](jumps.md)
 - [One budget for retries, hedges and probes](repeat-budget.md)
-- [Standing copies, zones and a placement that rests](standing-copies.md) (the copies are now servers')
+- [Standing copies, zones and a placement that rests](standing-copies.md)
 - [Runs on many machines](many-machines.md)
 - [What a zone's loss cost 492 machines](zone-loss-traced.md)
 - [Trying an operator's work](review-operating.md)
@@ -66,6 +69,7 @@ An entry's last section may be "The rules in detail, as of 0.6.0", with the thre
 - [Hubs and copies on small machines](small-machines.md)
 - [Servers in place of hubs](servers.md), and [what it costs to feed them](feeding-servers.md)
 - [Falling back on the voters](falling-back.md)
+- [A slow machine gives up its roles](slow-machines.md)
 - [Hundreds of nodes on one machine](crowded-machines.md)
 - [Wake-ups: what many nodes on one machine pay for](wake-ups.md)
 
@@ -94,7 +98,7 @@ An entry's last section may be "The rules in detail, as of 0.6.0", with the thre
 ## Storage
 
 - [Recent readings: one compressed tile for 128 devices](storage-memory.md)
-- [History: the same blocks on every replica](storage-history.md)
+- [History: the same blocks on every replica](storage-history.md) (gone)
 - [Checkpoints in flat files, and rows on shelves](storage-checkpoints.md)
 - [The steady state: full memory, seals and months of segments](steady-state.md)
 - [Sealed segments: history in immutable files](segments.md)
@@ -184,7 +188,7 @@ An entry's last section may be "The rules in detail, as of 0.6.0", with the thre
 - [The seeded simulation](simulation.md)
 - [An independent check of the promises](independent-check.md), [that of 0.5.0](independent-check-0.5.0.md), and [one with power cuts, buckets and floods](independent-check-power-and-floods.md)
 - [Keeping history on its range's voters](history-on-voters.md)
-- [Each bug that was fixed after `8c18952`](bugs), and [what the fixes cost](cost-of-the-fixes.md)
+- The fixed bugs by layer: [those of 0.6.0](bugs/README.md), [earlier ones](bugs/earlier.md), and [what the fixes cost](cost-of-the-fixes.md)
 - [Known bugs, and the test for each](known-bugs.md)
 - [The independent check of 0.6.0](independent-check-0.6.0.md)
 - [A check of MQTT and upgrades](independent-check-mqtt-and-upgrades.md), and [two fixes that 0.5.0 left unmerged](unmerged-fixes.md)

@@ -1,5 +1,7 @@
 # Holding an overload back
 
+> **Partly replaced.** [Write queues](doors.md) replaced the turnstile, and a node now refuses only [a lasting overload](lasting-overload.md).
+
 [A saturated node must still run Raft](routing-overload.md) gave each node its lanes. The cluster as a whole still
 collapsed, in three ways. All figures are single runs on virtual machines, whose speeds differ by up to a half.
 

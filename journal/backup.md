@@ -1,5 +1,7 @@
 # Backup: a short snapshot, then prefixes
 
+> **Partly replaced.** A backup now copies [segments in place of prefixes](#segments-in-place-of-prefixes), and can [follow its cluster](undo.md).
+
 ## The problem
 
 A backup must be one snapshot, and can take hours. Replicas keep stamps for 30 s, because every stamp that is kept

@@ -1,5 +1,7 @@
 # What each beat costs
 
+> **Partly replaced.** The lengths of beats and rounds now [follow the load](tempo.md), and relays keep [timetables](timetables.md).
+
 ## The problem
 
 A fifth of `veltra` took a third of the cores of all of it. Six nodes then sent 14,000 clock messages and 7,000 Raft frames a second, for 4,000 queries and 400 posts.

@@ -1,5 +1,7 @@
 # Catching up: a voter that lacks history commits nothing
 
+> **Partly replaced.** History now lies in [segments](segments.md), which a learner [fetches before it votes](history-on-voters.md). Pulls remain only for the folders of 0.3.0 and earlier, until they are [migrated](one-migration.md).
+
 ## The problem
 
 A snapshot leaves out archived readings, and its receiver pulls them afterwards. Meanwhile it used to count like any
@@ -74,7 +76,7 @@ want that lists them. Voters also pull before learners, a pull leaves a source a
 | Entries that the leader still has in memory (5% of the node's memory, up to 192 MiB) | Those entries |
 | More, or that has no data | A snapshot of rows and recent readings, of at most 4 ranges at a time on a node. It then answers reads of recent windows |
 | [Segments](../docs/internals/storage.md#segments) | The files that it lacks, at `shoal.repair_rate`. A learner becomes a voter only once it has them all |
-| [History of earlier releases](../docs/internals/storage.md#history-of-earlier-releases) | The blocks that it lacks, from a peer, at 48 MiB/s a node. Voters pull before learners, and a learner becomes a voter only once it has them all |
+| [History of earlier releases](../docs/operate/upgrading.md#stopping-all-nodes) | The blocks that it lacks, from a peer, at 48 MiB/s a node. Voters pull before learners, and a learner becomes a voter only once it has them all |
 
 A node applies the backlogs of two ranges at a time, or one for every four cores, and meanwhile reads those ranges elsewhere.
 The timeouts of a transfer grow with its slowest pieces, so a thin link only costs time.

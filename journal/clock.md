@@ -1,5 +1,7 @@
 # Reading the clock cheaply
 
+> **Partly replaced.** Relays now have [one level and timetables](timetables.md), and the pace of rounds [follows the load](tempo.md).
+
 Every statement waits for one read of the clock, so its latency is added to all of them, and its
 messages are the one load that every node puts on the same few machines.
 

@@ -1,5 +1,7 @@
 # Windows of hours, from cold
 
+> **Partly replaced.** Read replicas no longer pull history. It lies in [segments](segments.md), and cold windows read their [summaries](summaries.md).
+
 ## The problem
 
 `shift-review` asks for any window of the last three hours. From a cold start it was 40 s behind, and 8% of its queries failed. [An earlier profile](time-index.md#what-it-left) blamed

@@ -1,5 +1,7 @@
 # Hundreds of nodes on one machine
 
+> **Partly replaced.** Hubs are now [servers](servers.md), and passing clients on has been [off by default](bugs/passed-clients-ended-with-another-node.md) since 0.5.0.
+
 ## The problem
 
 At the full `veltra` load on 32 cores, 200 nodes took 17.8 cores where six took 8, and 1,000 nodes let most queries time out. The benchmark connects to every node, and a node with 20 queries a second

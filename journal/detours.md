@@ -1,5 +1,7 @@
 # Keeping 2,000 gateways from calling one node
 
+> **This design is gone.** [Hubs](hubs.md) replaced detours, and [servers](servers.md) replaced those.
+
 ## The problem
 
 Any node takes any query, and asked the replica itself. With 1,980 nodes on one-core machines, the three

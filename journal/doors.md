@@ -1,5 +1,7 @@
 # Holding backlogs at the door
 
+> **Partly replaced.** Doors are now called write queues, and [one allowance](allowance.md) replaced their fixed rests.
+
 ## The problem
 
 The [turnstile](backpressure.md#a-flood-of-readings) paced the start of posts by yields. It did not know a backlog from live readings, did not cover `COPY` or `INSERT`, and did not know

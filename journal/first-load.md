@@ -1,5 +1,7 @@
 # Spreading a first load
 
+> **Partly replaced.** Crews are gone. A range now keeps its voters in a cell of [the pool](placement.md).
+
 ## The problem
 
 A new cluster has one range on three nodes. On 100 machines a load took 80 s to spread, and on 1,000 it never did.

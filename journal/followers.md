@@ -1,5 +1,7 @@
 # Followers in place of read replicas
 
+> **Renamed.** Followers are now called read replicas. The Raft learners that this entry calls read replicas are gone.
+
 ## The problem
 
 A hot line's reads need many copies. At `da6b425` those were read replicas: Raft learners that the range's leader added and fed. On 300 one-core

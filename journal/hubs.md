@@ -1,5 +1,7 @@
 # Why a larger cluster served less, and hubs
 
+> **This design is gone.** [Servers](servers.md), which the meta range deals from one table, replaced hubs in 0.6.0. Queries still start on a guess.
+
 ## The problem
 
 The load that 6 nodes carried on 7 cores collapsed on 200 nodes of one machine (1,000 queries/s at p99 492 ms), and on 300

@@ -1,5 +1,7 @@
 # A jump of the hot spot, on small machines
 
+> **Partly replaced.** On small machines [servers](servers.md) now have their copies before a jump. Elsewhere a jump still loads copies as it does here.
+
 ## The problem
 
 With [followers](followers.md) and [hubs](hubs.md), hundreds of one-core machines carried the full load, but every jump of the hot spot failed

@@ -1,5 +1,7 @@
 # Dashboards that look back an hour
 
+> **Partly replaced.** History has left Pebble for [segments](segments.md), and long windows read their [summaries](summaries.md).
+
 ## The problem
 
 Every figure so far came from windows of ten minutes, which memory holds. We ran `veltra` with windows of one hour, to see

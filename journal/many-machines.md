@@ -1,5 +1,7 @@
 # Runs on many machines
 
+> **Partly replaced.** These runs had hubs, which [servers](servers.md) replaced. [Later runs](where-the-time-goes.md) compare the two.
+
 ## The questions
 
 One machine cannot say what happens when packets have a real cost. [Two questions](standing-copies.md) were left for separate ones:

@@ -1,5 +1,7 @@
 # Disks that forget: one epoch for the whole node
 
+> **Partly replaced.** Epochs remain. A machine that is rolled back with no witness is now met by [suspects](suspects.md) and [lives](lives.md).
+
 ## The problem
 
 A node restored from an older copy has forgotten votes and entries, and can help elect a leader that

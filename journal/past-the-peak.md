@@ -1,5 +1,7 @@
 # A node past its peak
 
+> **Partly replaced.** The rule for refusing is gone. A node now refuses only [a lasting overload](lasting-overload.md).
+
 ## The problem
 
 Four one-core nodes were offered up to 70,000 line queries a second on 12,000 connections (`scripts/bench-overload`). Their answers fell from 31,000 a second to 16,000, and on a busy host to 4,000.

@@ -1,5 +1,7 @@
 # A ration for costly queries
 
+> **Partly replaced.** The ration is now called the CPU cap, and [binds only while other processes fill the machine](tight-cores.md).
+
 ## The problem
 
 [Standing back](sharing.md#costly-queries) had never been measured under its final rule. In `scripts/bench-event costly-queries` it left cheap queries at a p99 of 120 ms in the worst 10 s, at half the load on 16 cores, and 270 on eight.

@@ -1,5 +1,7 @@
 # A saturated node must still run Raft
 
+> **Partly replaced.** Work now takes turns in [one scheduler](scheduler.md), and a node refuses only [a lasting overload](lasting-overload.md).
+
 ## The problem
 
 With 12 one-core nodes, a hot spot that jumps overloads three of them until the balancer has added read

@@ -1,5 +1,7 @@
 # Cached rows, valid by device
 
+> **Partly replaced.** A [ledger](row-ledgers.md) of changes now patches the cache, which keeps only the columns that are read.
+
 ## The problem
 
 `veltra` has two work orders a device. A real plant keeps its closed ones. With 40 a device and 1,000 changes a second,

@@ -1,5 +1,7 @@
 # Repairing, evening out and giving up segments
 
+> **Partly replaced.** Bins, and evening them out, are gone. Since 0.5.0 each file lies [on its range's voters](history-on-voters.md).
+
 [segments.md](segments.md) has the census and the bins. This is what an operator needed of them.
 
 ## Where files go
@@ -108,7 +110,7 @@ only makes no sense is not damage: it is the same on every replica, so it fails 
 | The same, found at a start | That replica. It keeps its files until a peer's snapshot replaces it |
 | Rows in Pebble | A rescue, and the replicas that have rows in the damaged block, or in the table if its index is damaged. [Device indexes](../docs/internals/formats/storage.md#device-indexes) say which those may be |
 | A segment | That copy, which is fetched again. Copies that are all damaged, in different places, mend each other |
-| History that is still in Pebble | A rescue, and a [hole](../docs/internals/storage.md#history-of-earlier-releases) in each replica that may have had some of it |
+| History that is still in Pebble | A rescue, and a [hole](../docs/operate/upgrading.md#stopping-all-nodes) in each replica that may have had some of it |
 | Pebble's log or manifest | A rescue of what the tables hold. Replicas that had saved since are rebuilt |
 | The ranges' records in Pebble | A rescue from their spares. Records, rows, blocks and spares never share a table that this release wrote |
 | Both the records and their spares | All the node's replicas. `data/` is set aside whole |

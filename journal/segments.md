@@ -1,5 +1,7 @@
 # Sealed segments
 
+> **Partly replaced.** Bins are gone. Since 0.5.0 each file lies [on its range's voters](history-on-voters.md). Files have since gained [cells and totals](summaries.md).
+
 ## The problem
 
 History lies in Pebble by device, on every voter. So a cold line takes 1,500 seeks (0.5 to 1.6 s), a lost node of Veltra's would take 20 to 60 hours

@@ -1,5 +1,7 @@
 # Costly queries, bursts and backlogs
 
+> **Partly replaced.** [The CPU cap](ration.md) replaced standing back, and [one allowance](allowance.md) now paces backlogs.
+
 Unless it says otherwise, a figure is from one run of `scripts/bench-event` at 0.4 or 0.5 of `veltra`, on 16 virtual cores of a busy host. Latencies are in ms.
 
 ## Costly queries

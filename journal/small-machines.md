@@ -1,5 +1,7 @@
 # Hubs and copies on small machines
 
+> **Partly replaced.** [Servers](servers.md) replaced hubs and their copies, and [a slow machine](slow-machines.md) now gives up more roles.
+
 ## The problem
 
 [Standing copies](standing-copies.md) lost on one large machine, and were off by default. The first runs on 90 one-core machines, two nodes each, showed that neither design worked there.

@@ -1,5 +1,7 @@
 # Standing copies, zones and a placement that rests
 
+> **Partly replaced.** The hubs' copies are gone. [Servers](servers.md) now keep standing copies of their shares, and [are fed otherwise](feeding-servers.md).
+
 ## The problem
 
 This entry ends before any run on real machines. [Small machines](small-machines.md) and [crowded ones](crowded-machines.md) go on from there.

@@ -1,5 +1,7 @@
 # History: the same blocks on every replica
 
+> **This design is gone.** [Segments](segments.md) replaced history in Pebble, which remains only for [the migration](one-migration.md).
+
 ## The problem
 
 History has to survive crashes between saves, be copied to new replicas in the background, be left

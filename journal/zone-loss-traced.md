@@ -1,5 +1,7 @@
 # What a zone's loss cost 492 machines
 
+> **Partly replaced.** These runs had hubs, which [servers](servers.md) replaced. [Later runs](where-the-time-goes.md) compare the two.
+
 ## The problem
 
 In [run G](many-machines.md#492-one-core-machines), the second of a zone's cut had a p99 of 791 ms, jumps without the zone 1,524 and 3,195, and its return 651. The target is 100.

@@ -14,7 +14,7 @@ But readers wait for disks again. These are the p99s of the worst 10 s, in ms, f
 | `ae4e813a` | 6.4, 6.2, 6.1 | 6.5, 7.2, 7.0 | 13.4, 12.4, 13.1 |
 | With the patch | 5.7, 6.1, 6.0 | 360, 340, 305 | 1,032, 1,045, 1,032 |
 
-The brief forbids that writes block queries, and a stalled disk is far more common than two reboots at once. So the patch was not merged, and the error stays.
+Writes must never block queries, and a stalled disk is far more common than two reboots at once. So the patch was not merged, and the error stays.
 
 **Why no design has both.** Take a write `W` with the stamp `s`, and the sync that makes `s` final. That sync can stall, and its node cannot tell whether it has reached the disk.
 Compare two runs in which it has. In the first it returns at once, and a reader at `T`, above `s`, sees `W`. In the second it does not return, nor does any later one, and a reader at `T` must not wait.
