@@ -4,6 +4,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 here are from the time of each decision. Packages have the names that they had then; the architecture page has today's. Current figures are in [the manual](../docs/reference/performance.md).
 
 An entry's last section may be "The rules in detail, as of 0.6.0", with the thresholds and corner cases that the manual leaves out.
+The testers, second readers and reviews that entries name were models.
 An entry whose design is gone, wholly or in part, says so at its top. Older entries say *hub* for today's server, and *follower* for a read replica.
 
 ## The whole

@@ -27,7 +27,7 @@ A doubtful line is marked by leading spaces. A list of spans beside the lines wa
 - **OPC UA.** A node is named by its `NodeId`, since display names repeat. PubSub's fields get their writer's name, and the publisher is a label.
 - **SenML.** The RFC's own example has one name with the units `%RH`, `lon` and `lat`, so units join a name that has several in a pack.
 
-## OPC DA's 0 (U703)
+## OPC DA's 0
 
 | Option | Why, or why not |
 | --- | --- |
@@ -39,7 +39,7 @@ A doubtful line is marked by leading spaces. A list of spans beside the lines wa
 
 It costs a read for each post with such a code, unless the table has `quality_codes`. On one shared node, posts of 1,000 readings took a median of 15.4 and 7.9 ms with 0, and 4.0 and 7.3 ms with 192.
 
-## Devices under any heading (P609)
+## Devices under any heading
 
 A longer list of headings cannot end this, so the rows are asked too: whole numbers that take turns while another column is five times steadier within them, or blocks that each cover the same times.
 The first version compared every column with every other, and took 21 s where 0.5.0 took 2 s on 1,000 periodic columns. It now parses 32 sensors once. Devices with alike values that take turns under an unknown heading still pass.

@@ -33,7 +33,7 @@ The generator's own delay had a p99 of 6 to 21 ms, and is included. The first tw
 
 These had a core for each node, a busy machine and 22 s. Only the pairs are alike. The first three runs served to find the scale.
 
-| Workload, scale and nodes | Before this round | `5d0355f2` | Cores used by that |
+| Workload, scale and nodes | Before | `5d0355f2` | Cores used by that |
 | --- | --- | --- | --- |
 | `wind-parks`, 0.25, 3 | | 35 | 0.84 |
 | `quality-hold`, 0.25, 3 | | 274 | 1.0 |

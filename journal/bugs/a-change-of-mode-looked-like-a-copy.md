@@ -1,6 +1,6 @@
 # A change of mode or owner stopped the cluster
 
-**Found by** a user's report (U707). Kubernetes gives a volume group rights at each mount.
+**Found by** a review. Kubernetes gives a volume group rights at each mount.
 
 **How it showed.** After `chmod -R` on the folders of three stopped nodes, each took its folder for a copy, and none served without `--trust-files`.
 

@@ -1,6 +1,6 @@
 # A longer retention brought deleted readings back
 
-**How it showed.** A device's readings were deleted while a new retention hid some. The retention was undone, and those showed again (P610). Tables of rejected readings did the same.
+**How it showed.** A device's readings were deleted while a new retention hid some. The retention was undone, and those showed again. Tables of rejected readings did the same.
 
 **Found by** a model that tried the bugs which other systems' users have reported.
 

@@ -1,6 +1,6 @@
 # A second fault could stop repair for a minute
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** In a storm of faults, six ranges stayed at two voters for over a minute, and were then all repaired at once.
 

@@ -1,6 +1,6 @@
 # A paused node undid a DELETE
 
-**How it showed.** `shoal mqtt`, `shoal import` and `shoal restore` left a paused node, and saved their data through the next. An admin deleted it. The first node went on, read the request in its socket, and saved it again (N501, N503, N506).
+**How it showed.** `shoal mqtt`, `shoal import` and `shoal restore` left a paused node, and saved their data through the next. An admin deleted it. The first node went on, read the request in its socket, and saved it again.
 
 **Found by** a model that reviewed the causes of lost data.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A user of one plant read `CREATE TABLE report AS SELECT plant AS site, ...`.
 
-**Found by** the review of 0.5.0 (U704).
+**Found by** the review of 0.5.0.
 
 **Cause.** A small table was closed only if a column had the name `plant`.
 

@@ -1,6 +1,6 @@
 # A rolled-back keeper could set the clock back
 
-**Found by** the review of 0.5.0, on paper, beside cases N504 and N505. It was reproduced in the clock's seeded world.
+**Found by** the review of 0.5.0, on paper. It was reproduced in the clock's seeded world.
 
 **How it showed.** Keepers A and B went on while C was down. B's machine was rolled back, and A fell silent. After 10 s, B and C answered with a stamp from before.
 Without any wait, B could also help to seal its set below what had been read, or go on counting in a set that it had sealed.

@@ -1,6 +1,6 @@
 # A rolled-back machine made a second history
 
-**Found by** a review of the known issues, with a model that lost a committed write in 12 steps. Case N504 shows it on real nodes.
+**Found by** a review of the known issues, with a model that lost a committed write in 12 steps. It was also shown on real nodes.
 
 **How it showed.** Two voters saved a write while the third was down. One of the two machines was put back to an older image, and the other stayed silent. After 10 s the range went on without the write.
 From that came four more known issues: a lost merge deleted a range, two nodes got one id, a lost history answered, and a full lineage hid a lost split.

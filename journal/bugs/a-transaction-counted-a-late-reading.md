@@ -1,6 +1,6 @@
 # An INSERT in a transaction counted a reading that was already late
 
-**How it showed.** psycopg's `executemany` of a late and a good reading reported two rows, and raised nothing (U705). The commit's warning said so, but drivers hide that.
+**How it showed.** psycopg's `executemany` of a late and a good reading reported two rows, and raised nothing. The commit's warning said so, but drivers hide that.
 
 **Cause.** A transaction's readings were judged only by its commit.
 

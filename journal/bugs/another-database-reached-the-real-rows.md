@@ -2,7 +2,7 @@
 
 **How it showed.** A `DELETE` in the database `staging`, or after `SET search_path = staging`, emptied the real table.
 
-**Found by** the review of 0.5.0 (U701).
+**Found by** the review of 0.5.0.
 
 **Cause.** The login's database, `search_path` and the database in a dotted name were all ignored.
 

@@ -1,6 +1,6 @@
 # Torture's audit asked whichever replica answered
 
-**How it showed.** [A replica that lacked archived blocks](new-replica-lacks-archived-blocks.md) could pass every lap. The review before this round found that.
+**How it showed.** [A replica that lacked archived blocks](new-replica-lacks-archived-blocks.md) could pass every lap. A review of the last release found that.
 
 **Cause.** The audit ran once, through any node, and a heavy read spreads over all replicas. Its sums of old readings could also come from summaries, with no block read.
 

@@ -1,6 +1,6 @@
 # In an outage, backlogs waited up to 20 s, also those of healthy ranges
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** 150 gateways resent old readings to a range without a majority. Their 503s took 12 to 21 s, and a backlog for a healthy range waited as long.
 

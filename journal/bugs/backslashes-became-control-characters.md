@@ -1,6 +1,6 @@
 # `\t`, `\n` and `\r` in a string field became control characters
 
-**How it showed.** `recipe="C:\temp\new\recipe.xml"` was saved with a tab, a line feed and a carriage return, and got 204. The review before this round found it.
+**How it showed.** `recipe="C:\temp\new\recipe.xml"` was saved with a tab, a line feed and a carriage return, and got 204. A review of the last release found it.
 
 **Cause.** The library that decodes line protocol has more escapes than InfluxDB's server, which has only `\"` and `\\`.
 

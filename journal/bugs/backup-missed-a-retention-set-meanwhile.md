@@ -3,7 +3,7 @@
 **How it showed.** A retention that was set while a backup ran, even one that was undone, left it with 1,250,000 of 2,000,000 readings and exit 0.
 A `DELETE` went unnoticed if the table was truncated later.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Lines are copied after the snapshot, under the cutoff of that moment. The last step compared corrections by the table's name, and an emptied table has none.
 

@@ -3,7 +3,7 @@
 **How it showed.** A node was at half its memory budget. A post held known sensors, and one reading of a new device that was marked as bad. It got 503
 at every try, so Telegraf sent that batch again and again, and nothing after it.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** A leader takes new sensors out of a write, but refused a whole `Reject` that named a new device. The HTTP port turns every error into 503.
 

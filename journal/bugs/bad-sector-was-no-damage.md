@@ -3,7 +3,7 @@
 **How it showed.** A disk refused one sector with `EIO`. The scrub tried the same key every 10 s, and never read anything after it. The replica went on
 counting as a complete voter, with only a warning in the log.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Only Pebble's own corruption errors were damage, and a step of the scrub that failed started again where it had.
 

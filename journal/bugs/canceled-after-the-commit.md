@@ -1,6 +1,6 @@
 # A canceled statement with RETURNING was committed all the same
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** `DELETE FROM queue RETURNING *` was canceled while its rows were sent. The client got 396 rows and `57014`, and all 20,000 were deleted.
 

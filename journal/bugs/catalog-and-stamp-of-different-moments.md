@@ -1,6 +1,6 @@
 # A snapshot's catalog and stamp were of different moments
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A job copied a table and then truncated it, and a query found the rows in neither. Or a query showed a row beside the view that had been replaced before that row was written.
 

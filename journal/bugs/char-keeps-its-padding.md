@@ -3,7 +3,7 @@
 **How it showed.** With `state char(8)`, `state IS DISTINCT FROM 'open'` was true of every row. Set operations, `DISTINCT`, `GROUP BY` and the
 array functions told `'open'` of one width from that of another.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Only the six comparison operators dropped the padding. Whatever hashed or sorted saw the stored bytes.
 

@@ -1,6 +1,6 @@
 # A cluster whose nodes restarted at new addresses did not come back
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** All nodes restarted with new addresses and a right `--join`. Each that started before its seeds stayed alone for ever, and with seeds that started 2 s late, all did.
 

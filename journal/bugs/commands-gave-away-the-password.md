@@ -1,6 +1,6 @@
 # The commands gave the admin's password to whatever answered
 
-**How it showed.** `status`, `backup` and `drain` went on without TLS if the server declined it, checked no certificate, and sent the password in clear if asked. The review before this round found it.
+**How it showed.** `status`, `backup` and `drain` went on without TLS if the server declined it, checked no certificate, and sent the password in clear if asked. A review of the last release found it.
 
 **Cause.** They took the driver's defaults.
 

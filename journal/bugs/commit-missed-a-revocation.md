@@ -1,6 +1,6 @@
 # COMMIT and REPEATABLE READ missed a revocation that had been acknowledged
 
-**How it showed.** On a node with no replica of the meta range, an admin who had just been revoked committed a `GRANT admin` to themselves, in 28 of 30 tries. The review before this round found it.
+**How it showed.** On a node with no replica of the meta range, an admin who had just been revoked committed a `GRANT admin` to themselves, in 28 of 30 tries. A review of the last release found it.
 
 **Cause.** Both went by the node's own copy of the catalog, which lagged by up to 100 ms.
 

@@ -1,6 +1,6 @@
 # COMMIT stored other values than the transaction's statements had
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** `UPDATE stations SET open_order = currval(...)` stored the value of a later `INSERT`, if another session touched the row before `COMMIT`.
 Settings, `nextval` and subqueries of `DO UPDATE` did the like.

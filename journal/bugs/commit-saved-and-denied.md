@@ -1,6 +1,6 @@
 # A commit across ranges was saved, and its client was told 40001
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A coordinator's `Decide` was applied, the reply was lost, and its node was frozen for over a minute. It then said that nothing was written, so a client that retried applied the change twice.
 

@@ -3,7 +3,7 @@
 **How it showed.** `SELECT device FROM equipment WHERE substr(device, 2)::int > 5` failed with `22P02` once a device named
 `gateway` had sent a reading, though `equipment` has no such row.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** A scan tests conditions on names before it reads, on all the devices of a batch. A batch has the devices of every table,
 and those whose rows are gone. The same held for plants and lines, and for the sensors of other devices.

@@ -1,6 +1,6 @@
 # After Log out, the next user saw the previous user's SQL
 
-**How it showed.** An admin ran `CREATE USER x PASSWORD '...'` and logged out, and the next user found it in the SQL box. If the node hung, the whole page stayed on screen. The review before this round found it.
+**How it showed.** An admin ran `CREATE USER x PASSWORD '...'` and logged out, and the next user found it in the SQL box. If the node hung, the whole page stayed on screen. A review of the last release found it.
 
 **Cause.** Logging out relied on a reload, after which browsers restore form fields.
 

@@ -1,6 +1,6 @@
 # The console looked healthy when it was not, or did not know
 
-**How it showed.** It had no bar while new sensors were refused, counted no readings from `INSERT`, drew a line across an outage, called nodes up that it had never heard from, and showed "None." for lists that it could not get. A table with selected text froze unmarked. The review before this round found it.
+**How it showed.** It had no bar while new sensors were refused, counted no readings from `INSERT`, drew a line across an outage, called nodes up that it had never heard from, and showed "None." for lists that it could not get. A table with selected text froze unmarked. A review of the last release found it.
 
 **Cause.** What was missing was shown as empty or zero. A node knew of the others' shortages by gossip, but not of its own.
 

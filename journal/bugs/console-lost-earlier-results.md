@@ -1,6 +1,6 @@
 # With several statements, the SQL box lost earlier results and commits
 
-**How it showed.** A committed `UPDATE` followed by a bad query showed only the error, so running it again added twice. Of two new tokens only the second's secret showed. The review before this round found it.
+**How it showed.** A committed `UPDATE` followed by a bad query showed only the error, so running it again added twice. Of two new tokens only the second's secret showed. A review of the last release found it.
 
 **Cause.** Each result replaced the one before, and an error replaced all.
 

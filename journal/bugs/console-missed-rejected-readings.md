@@ -1,6 +1,6 @@
 # The console said that there were no rejected readings when there were
 
-**How it showed.** A late string, an inexact integer and a late reading of another table were all missing, and the write's reply named the wrong table. The filter found nothing for `/p/l/d` or `Late`. The review before this round found it.
+**How it showed.** A late string, an inexact integer and a late reading of another table were all missing, and the write's reply named the wrong table. The filter found nothing for `/p/l/d` or `Late`. A review of the last release found it.
 
 **Cause.** The page and the reply knew only `rejected_readings`.
 

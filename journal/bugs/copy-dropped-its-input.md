@@ -1,6 +1,6 @@
 # COPY dropped some or all of its input, and succeeded
 
-**How it showed.** A CSV file whose lines end with a carriage return alone gave `COPY 0`. Of two binary files in a row, only the first was loaded. The review before this round found it.
+**How it showed.** A CSV file whose lines end with a carriage return alone gave `COPY 0`. Of two binary files in a row, only the first was loaded. A review of the last release found it.
 
 **Cause.** The decoder knew only line feeds, and threw away whatever followed an end marker.
 

@@ -1,6 +1,6 @@
 # A COPY of long lines killed a node
 
-**How it showed.** Lines of 8 MB went to a table in which another column has a default. The first should have failed, as a row has 1 MiB. The review before this round found it.
+**How it showed.** Lines of 8 MB went to a table in which another column has a default. The first should have failed, as a row has 1 MiB. A review of the last release found it.
 
 **Cause.** 1,024 lines were gathered for their defaults before any was checked or counted.
 

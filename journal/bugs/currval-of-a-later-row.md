@@ -3,7 +3,7 @@
 **How it showed.** `INSERT ... SELECT nextval(s), 'WO-' || currval(s)` labelled all five orders `WO-5`. So did `UPDATE` and `RETURNING`.
 Two calls of `nextval` in one row were far apart, and `current_setting` did not see `set_config`.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** An operator works out one expression for a whole batch before the next.
 

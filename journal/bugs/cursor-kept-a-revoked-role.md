@@ -1,6 +1,6 @@
 # A revoked admin kept admin rights through a cursor
 
-**How it showed.** A cursor `WITH HOLD` over `shoal.create_token` gave a working admin token when it was fetched after a `REVOKE`. So did a suspended portal. The review before this round found it.
+**How it showed.** A cursor `WITH HOLD` over `shoal.create_token` gave a working admin token when it was fetched after a `REVOKE`. So did a suspended portal. A review of the last release found it.
 
 **Cause.** The role was checked when the query was declared, and it ran at the fetch.
 

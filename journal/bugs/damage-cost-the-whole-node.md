@@ -3,7 +3,7 @@
 **How it showed.** Three nodes each had one flipped bit, in three different ranges' checkpoints. After a restart every range was gone, though each had
 two sound copies. A bit in a Pebble table, or in the `identity` file, did the same.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Any damage moved the whole store to `damaged/`, in place of what was there before. Checkpoints were read only at a start, so all nodes found their damage at once.
 

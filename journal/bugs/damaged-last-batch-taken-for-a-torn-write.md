@@ -1,6 +1,6 @@
 # One flipped bit in the log's last batch lost an acknowledged write
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A and B acknowledged a row that C lacked. All were killed, one bit of the row flipped in B's log, and all three started.
 B and C elected a leader, which overwrote the row on A. A log that was cut short, or ended in zeros, lost any number of writes while A was down.

@@ -3,7 +3,7 @@
 **How it showed.** A view on `(status = 'open' AND priority < 3) IS NULL` returned other rows than its query, and a prepared `DELETE` removed
 three rows where its text names one. Other views could never be read, and one of those stopped the restore of every backup.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** The tree was turned back into text by the library's deparser, which keeps neither precedence nor all quotes.
 

@@ -1,6 +1,6 @@
 # A DELETE over many sensors doubled their memory for good, and freed none
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** Deleting a day from 2.5 million sensors killed a node of 1 GiB, and the first count after a restart killed it again. Deleting all readings
 of a flood of wrong names, as the docs advise, made no room for new sensors.

@@ -1,6 +1,6 @@
 # Deleted and expired texts stayed on disk, and TRUNCATE and DROP freed only part
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** On an idle node, as one with a full disk is, deleting 196 MB of texts freed nothing. A `DROP TABLE` of 352 MB freed 42.
 

@@ -3,7 +3,7 @@
 **How it showed.** A `COPY` of 600 readings for each of 1,000 devices, in time order, showed a device with 250 and then 500. A post of 3,000 texts of 4 KB
 showed 1,042 and then 2,084. So did a post with long sensor names, and a backfilling `COPY`. The promise is 100,000 at once.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** A statement saved every 250,000 readings, whatever their devices. The router cut a device at 4 MiB, and the decoder of posts at 8 MiB of names.
 

@@ -1,6 +1,6 @@
 # The drain of a dead keeper never ended in a cluster of five
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** `shoal drain` of a dead node waited for ever, though the node held no replica.
 

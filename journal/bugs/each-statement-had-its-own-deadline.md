@@ -1,6 +1,6 @@
 # A message of several statements could be refused after more than 2 s
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** The first statement waited 1.1 s for a pause, and the second 1.5 s for a range without a majority. Torture's story of a late commit had been changed to avoid this.
 

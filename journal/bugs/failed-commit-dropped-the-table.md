@@ -1,6 +1,6 @@
 # A COMMIT that failed had dropped the old table, and not saved the copy
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A migration copied a table, dropped it, and bumped a version row that another session also bumped. It got `40003`, and both tables' rows were gone.
 Moving rows into a table of readings had the same fault: the `DELETE` was saved first.

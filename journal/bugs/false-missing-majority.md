@@ -1,6 +1,6 @@
 # Healthy ranges were said to have no majority
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A node that had just started, or whose ranges had all moved while it was idle, answered `58000` on a healthy cluster. With 60 ranges it did so 17 times in a row.
 

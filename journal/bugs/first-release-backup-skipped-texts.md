@@ -2,7 +2,7 @@
 
 **How it showed.** `shoal backup` of 0.1.0 exited 0 against an upgraded cluster, and its backup had no text readings.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** It skips the kinds in `shoal.definitions` that it does not know. So did its successor.
 

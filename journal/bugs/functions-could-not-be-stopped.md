@@ -2,7 +2,7 @@
 
 **How it showed.** `regexp_count(repeat('a', 1000000), 'a*b|a')` kept its core after its timeout, after its client had gone and after SIGTERM. So did counted repeats, and `ln` of a batch of long numerics.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** A search was bounded by its pattern's bytes and not by its program, and nothing looked at the context within a batch of calls.
 

@@ -3,7 +3,7 @@
 **How it showed.** `regexp_match('abc', '(a|ab)(c|bc)')` gave `{a,bc}`, and PostgreSQL gives `{ab,c}`. So differed 64 of 2,500 random greedy patterns, and 97 of 2,500 others.
 Some matches that should be the shortest were not, and under `(?m)` a dot matched a line break.
 
-**Found by** the review before this round, and the last two while fixing it.
+**Found by** a review of the last release, and the last two while fixing it.
 
 **Cause.** Go's library takes the first way to match. PostgreSQL gives each part, from the left, the longest or shortest text that lets the rest match.
 

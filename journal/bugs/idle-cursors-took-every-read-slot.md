@@ -1,6 +1,6 @@
 # One reader's idle cursors made a node refuse every query
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** Nine connections left 8,192 portals suspended. The idle node then gave `53000` to every query of every user.
 

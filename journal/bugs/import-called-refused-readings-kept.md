@@ -2,7 +2,7 @@
 
 **How it showed.** On a node with no memory for new sensors, the import counted 200,000 rejected readings and said that `rejected_readings` had them. It had none.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** The client took the counts from the error's text, and ignored that its code was `53200` and not `23000`.
 

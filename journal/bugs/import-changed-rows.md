@@ -2,7 +2,7 @@
 
 **How it showed.** `2024-04-03T00:00:00+02:00` in a `date` column became 2 April. `--column "high=Tol +" --column "low=Tol -"` filled both from `Tol +`.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Dates and timestamps were moved to UTC. A heading was the first that matched without its punctuation.
 

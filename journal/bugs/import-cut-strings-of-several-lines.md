@@ -2,7 +2,7 @@
 
 **How it showed.** Of 20,000 valid lines of line protocol whose strings had line breaks, four were called malformed and kept nowhere.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Blocks were cut after the last line feed, which may be inside a string.
 

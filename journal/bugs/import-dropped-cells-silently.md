@@ -3,7 +3,7 @@
 **How it showed.** `time,availability,performance,quality` saved two sensors and no note, even with `--sensor-columns` naming all three.
 An alarm that went back to `None` read `Overheat` for ever.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** A column was the quality by its heading alone, before any flag was looked at. The words for a missing number were applied to texts too.
 

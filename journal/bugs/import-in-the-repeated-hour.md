@@ -3,7 +3,7 @@
 **How it showed.** `02:10`, the same row again, then `02:40`: the last was saved in the second hour, even with `--repeated-hour first`.
 Two bad readings an hour apart were counted as two and kept as one.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Any time that did not rise counted as the turn of the clock. Flawed readings bypassed the settling, and always got the second hour.
 

@@ -1,6 +1,6 @@
 # An import merged devices whose number had an unknown heading
 
-**Found by** public reports (P609).
+**Found by** public reports.
 
 **How it showed.** Two loggers under `moteid` became one sensor.
 

@@ -3,7 +3,7 @@
 **How it showed.** `Wed 03/04/2024 10:00` was 4 March despite `--date-order dmy`. `UTC+02:00` was two hours west, the span `10:00 - 10:15` was 20:15,
 and with `--date-order` a Unix time became a date in 2010.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Whatever the importer did not recognise went to the SQL parser, which has month-first dates, POSIX signs and loose offsets.
 

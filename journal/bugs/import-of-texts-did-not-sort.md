@@ -2,7 +2,7 @@
 
 **How it showed.** With `--table text_readings`, 1,000 of 6,000 rows that came newest first were rejected as late, and `--backfill` was ignored.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** A table of text was taken for one of rows.
 

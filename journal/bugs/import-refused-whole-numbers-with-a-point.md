@@ -1,6 +1,6 @@
 # An import refused 2.0 for an integer
 
-**Found by** public reports (P612).
+**Found by** public reports.
 
 **How it showed.** Each row that pandas had written with `2.0` was malformed.
 

@@ -1,6 +1,6 @@
 # An import saved the half of a number with which a file was cut off
 
-**Found by** public reports (P608).
+**Found by** public reports.
 
 **How it showed.** 1485.5 was saved as 14, with exit 0.
 

@@ -3,7 +3,7 @@
 **How it showed.** `Zeit;Vorlauf;Druck` above `;°C;bar` gave sensors named `°C` and `bar`. A title `Date,13/03/2024` gave one named after the date.
 A second header dropped the rows above it, or had the rows below it saved under the wrong sensors.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** The row with the best score won, wherever the data was, and nothing looked at the rows that were skipped.
 

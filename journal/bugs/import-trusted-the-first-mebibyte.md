@@ -2,7 +2,7 @@
 
 **How it showed.** After a MiB of zeros, `12,345` was saved as 12345. A tag whose only early cell was `I/O Timeout` had all its numbers saved as text.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** No evidence in the sample counted as evidence for the default, and no later row could overturn a guess.
 

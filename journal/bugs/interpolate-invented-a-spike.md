@@ -1,6 +1,6 @@
 # `interpolate` invented a spike in the first bucket
 
-**How it showed.** Readings of 20 to 30 were charted as -270 (P605).
+**How it showed.** Readings of 20 to 30 were charted as -270.
 
 **Found by** a model that tried other systems' public bug reports.
 

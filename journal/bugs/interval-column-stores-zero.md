@@ -3,7 +3,7 @@
 **How it showed.** `'90'` was read as 90 seconds and cut down to 0 days, by `INSERT`, `UPDATE`, `DEFAULT` and `COPY`. `'1:30'` in
 `interval minute to second` became an hour and a half.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Only a cast gave the type's fields to the parser of intervals.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A reader's short query killed a node: many columns of long strings, a row or an array that names one 30 MB value 400 times, or 300 large constants.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Memory was counted only where an operator keeps rows, and there by a sample of three strings.
 

@@ -1,6 +1,6 @@
 # `ILIKE`, `upper` and `lower` knew only ASCII
 
-**How it showed.** A search for `öl%` missed `Ölpumpe` (U706). `initcap`, `\w`, `\y` and `[[:alpha:]]` had the same limit.
+**How it showed.** A search for `öl%` missed `Ölpumpe`. `initcap`, `\w`, `\y` and `[[:alpha:]]` had the same limit.
 
 **Found by** a model that reviewed what the manual admits.
 

@@ -1,6 +1,6 @@
 # A post of 60 KB killed a node
 
-**How it showed.** Its gzipped body was one line with 16 million tags. The review before this round found it.
+**How it showed.** Its gzipped body was one line with 16 million tags. A review of the last release found it.
 
 **Cause.** Decoding kept over 100 bytes for each tag of 4, where the post had reserved 12. Only fields had a limit.
 

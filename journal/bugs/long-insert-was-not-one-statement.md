@@ -1,6 +1,6 @@
 # A long INSERT could store the wrong literal, and saw its own rows
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A prepared upsert with 24 literals or more set a column to the literal of its `RETURNING`, after 40 others of its shape. In a transaction, the
 subqueries of one `INSERT` of readings counted 0, 1, 2 readings in an empty table.

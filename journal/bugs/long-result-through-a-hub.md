@@ -1,6 +1,6 @@
 # A long result through a hub lost its snapshot
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** On 18 nodes, a client of a quiet node that kept reading a million rows got `72000` after 30 s.
 

@@ -1,6 +1,6 @@
 # After a recovery, blocks of the lost writes overlapped new ones
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A scan gave 7,920 readings with 7,813 distinct times, out of order, and a count gave 8,160.
 

@@ -1,6 +1,6 @@
 # A lost `clock` file set the clock back
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** With one keeper, one flipped bit in its record made queries show old data with no error, and writes ended in `40003` until the clock had counted up again.
 The same followed when most keepers lost their records.

@@ -1,6 +1,6 @@
 # A message that was too large to send was taken for a lost one
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A heavy query with three results of 24 MB ran for ever on a node without a replica. So did one whose spans held a name of 20 MB.
 

@@ -1,6 +1,6 @@
 # A row that moved at the stamp of a conflict was taken for deleted
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** Three lone statements met on one row of a range that is often read: one updated it, one changed its key, and one
 updated or deleted it by another column. The third answered `UPDATE 0` or `DELETE 0`, in about one try of ten.

@@ -1,6 +1,6 @@
 # The balancer's rules could undo each other
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** On 18 nodes under faults and constant splits and merges by hand, moves for size and for peers numbered 800 in eight minutes.
 

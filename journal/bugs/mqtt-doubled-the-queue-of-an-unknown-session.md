@@ -1,6 +1,6 @@
 # The queue of 0.4.0's subscriber was stored twice
 
-**Found by** a review (N502).
+**Found by** a review.
 
 **How it showed.** Twenty queued messages with no timestamp summed to 40.
 

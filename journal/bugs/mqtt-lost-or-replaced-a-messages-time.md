@@ -1,6 +1,6 @@
 # A message's time was replaced, or cost its readings
 
-**Found by** public reports (P602, P603).
+**Found by** public reports.
 
 **How it showed.** `"time": 12.5` beside `ts` left only a refused line. A time under `date_time` was replaced by that of arrival.
 

@@ -1,6 +1,6 @@
 # Values that a key told apart became one sensor
 
-**Found by** public reports (P601).
+**Found by** public reports.
 
 **How it showed.** OPC UA's nodes, SenML's names, PubSub's writers and a message's `id` were saved as sensors beside one sensor `Value`.
 

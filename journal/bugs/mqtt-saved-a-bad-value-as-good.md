@@ -1,6 +1,6 @@
 # A bad value under an unknown key was saved as good
 
-**Found by** public reports (P604).
+**Found by** public reports.
 
 **How it showed.** A value with `"OpcQuality": 24` counted in every aggregate.
 

@@ -1,6 +1,6 @@
 # A sensor with millions of deleted runs kept its range from getting a new replica
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** After many scattered `DELETE`s of one noisy sensor, a move never ended, and nothing said why. Long before that, each `DELETE` took a gigabyte.
 

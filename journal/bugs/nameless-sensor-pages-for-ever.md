@@ -3,7 +3,7 @@
 **How it showed.** With 600,000 readings of a sensor whose name is empty, `SELECT * FROM readings` returned the first
 279,328 again and again.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** A page that ends within a device says at which sensor and time to go on. The empty name also meant "from the start".
 

@@ -2,7 +2,7 @@
 
 **How it showed.** `(...) IN (a > 2, a > 3)`, nested 40 deep in under 1 KB, grew until the node died, whatever the timeout.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** For a list that varies by row, the subject was built again for each item, and each item was built twice.
 

@@ -1,6 +1,6 @@
 # A new replica could be complete while it lacked archived blocks
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** After a replica was moved while its range was written, it lacked whole blocks of 128 readings for good. It voted,
 answered without them, and passed the hole on to replicas that pulled from it. No fault was needed.

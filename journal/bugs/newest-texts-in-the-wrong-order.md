@@ -3,7 +3,7 @@
 **How it showed.** `SELECT * FROM text_readings ORDER BY ts DESC LIMIT 3` over several sensors gave right times with
 shuffled texts, so a machine in `fault` showed an older state. With more sensors it failed with `XX000`.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** A backward scan reverses each run that it appends. It took the run's start from the vector of times. The codes of
 texts leave their vector after each sensor, so from the second sensor on the two lengths differed.

@@ -1,6 +1,6 @@
 # In a transaction, `ts <= now()` could miss an acknowledged reading
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** On a node 40 ms from the others, a transaction that began after a reading was acknowledged had a `now()` before that reading's, every time. psycopg begins one by default.
 

@@ -1,6 +1,6 @@
 # A dropped user's password logged in as the new user of that name
 
-**How it showed.** A client began SCRAM, the user was dropped and made again as an admin, and the client finished with the old password. It got an admin's session. The review before this round found it.
+**How it showed.** A client began SCRAM, the user was dropped and made again as an admin, and the client finished with the old password. It got an admin's session. A review of the last release found it.
 
 **Cause.** The verifier was fetched before the exchange, and the session then looked the user up by name alone.
 

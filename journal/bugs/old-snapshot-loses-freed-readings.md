@@ -1,6 +1,6 @@
 # An old snapshot silently lost what a retention, TRUNCATE or purge had freed
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A statement that ran for over 30 s counted 0 readings, with no error, if a retention freed the sensor or its table was truncated
 meanwhile. Rejected readings went the same way. After a restart, a snapshot from before a `DELETE` could show a fifth of its readings.

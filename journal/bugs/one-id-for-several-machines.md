@@ -1,6 +1,6 @@
 # Several running nodes could have one id
 
-**How it showed.** Found by the review before this round. Machines were cloned from an image in which a node had waited to join. All became node 1, each said that it was ready, and two of the three refused all data.
+**How it showed.** Found by a review of the last release. Machines were cloned from an image in which a node had waited to join. All became node 1, each said that it was ready, and two of the three refused all data.
 
 **Cause.** A folder's random name is saved before joining, and a known name gets its old id. Nothing noticed a second process with one id.
 

@@ -1,6 +1,6 @@
 # One older commit used up all of a younger one's attempts
 
-**Found by** running `acceptance` `TestAcrossCuts` four times at once on two crowded cores. The review before this round had seen it fail there.
+**Found by** running `acceptance` `TestAcrossCuts` four times at once on two crowded cores. A review of the last release had seen it fail there.
 
 **How it showed.** 4 of 32 runs failed in `transfers`. Four transfers got `40001`, "other transactions kept changing the same rows", although they are of the kind that is worked out again on the newest rows.
 Two more got `40001` with "answering too slowly".

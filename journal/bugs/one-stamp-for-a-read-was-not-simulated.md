@@ -1,6 +1,6 @@
 # The simulation could not reach "one stamp for a read"
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** `remove-safeguards` removed the check that drops a second hub's result of another stamp, and 400 seeds passed. The product was right.
 

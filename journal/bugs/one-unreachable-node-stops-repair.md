@@ -1,6 +1,6 @@
 # One node that could not be reached properly stopped repair
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A new node advertised an address that others could not dial, or was cut off from one leader. Ranges chose it again and again, or kept a learner there for good, and stayed at two voters.
 

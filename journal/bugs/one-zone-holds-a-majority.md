@@ -1,6 +1,6 @@
 # With three zones, the loss of one could take a majority
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A merge moved a voter into a zone that had one. A small zone never got its voters back in a cluster of 19 machines. Zones of 3, 1 and 1 machines got five keepers, three in one zone.
 

@@ -1,6 +1,6 @@
 # OPC DA's 0 counted as good
 
-**Found by** a review (U703).
+**Found by** a review.
 
 **How it showed.** A sensor sent 192 and then 0, and both values counted.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Under `ulimit -s unlimited`, a reader's statement of 8 KB ended the node with SIGSEGV.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** The limit on nesting assumed 8 MiB of stack for PostgreSQL's C parser. A thread gets what `RLIMIT_STACK` says, and 2 MiB if that is unlimited.
 

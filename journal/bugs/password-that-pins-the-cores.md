@@ -1,6 +1,6 @@
 # A reader's own password could pin every core, or block all definitions
 
-**How it showed.** A reader stored a verifier of two billion rounds, which every HTTP request under that name then ran. One with a salt of 7 MiB filled the catalog. The review before this round found it.
+**How it showed.** A reader stored a verifier of two billion rounds, which every HTTP request under that name then ran. One with a salt of 7 MiB filled the catalog. A review of the last release found it.
 
 **Cause.** A verifier was stored and used as it came.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Forty levels of `SELECT DISTINCT x + x AS x` under a condition were still being planned after 40 s with a timeout of 2 s, in more memory than the node's budget.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Pushing a condition down wrote each level's expression into it, so it doubled. Neither binder nor optimizer knew of the statement's context or memory.
 

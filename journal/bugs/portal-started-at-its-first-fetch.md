@@ -1,6 +1,6 @@
 # A driver's cursor started at its first fetch, and not when it was opened
 
-**How it showed.** With asyncpg, a cursor was opened, its table emptied, and the fetch gave no rows where PostgreSQL gives all. `statement_timeout` also ran on between fetches. The review before this round found it.
+**How it showed.** With asyncpg, a cursor was opened, its table emptied, and the fetch gave no rows where PostgreSQL gives all. `statement_timeout` also ran on between fetches. A review of the last release found it.
 
 **Cause.** `Bind` only kept the arguments, and the whole portal had one timeout.
 

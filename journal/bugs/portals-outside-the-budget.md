@@ -1,6 +1,6 @@
 # One reader's portals or prepared statements killed a node
 
-**How it showed.** 30 suspended portals of large values did it. So did 56 portals of a statement with a 10 MB literal, 5,900 statements of 32,000 parameters, or 300 portals with 10 MB names. The review before this round found it.
+**How it showed.** 30 suspended portals of large values did it. So did 56 portals of a statement with a 10 MB literal, 5,900 statements of 32,000 parameters, or 300 portals with 10 MB names. A review of the last release found it.
 
 **Cause.** Only a portal's arguments and a statement's text were counted, and the text only until the statement was closed.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** `readings` kept 30 days and `text_readings` everything. The restore withheld the 30 days, and the statement that it printed hid the old texts.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** An owner's statement sets its companions too, so theirs must follow it. The restore ran theirs at once and printed only the owner's.
 It also judged a companion's data by the owner's period.

@@ -1,6 +1,6 @@
 # Quarters started a month early west of Greenwich
 
-**How it showed.** With `origin => '2026-01-01'` and the zone of Chicago, quarters began in December (P606). An origin on the 15th or at 06:00 was moved in silence.
+**How it showed.** With `origin => '2026-01-01'` and the zone of Chicago, quarters began in December. An origin on the 15th or at 06:00 was moved in silence.
 
 **Found by** a model that tried other systems' public bug reports.
 

@@ -1,6 +1,6 @@
 # A token that could only read could fill a node's temporary folder
 
-**How it showed.** A multipart `POST /query` was written to disk, with no limit or deadline. The review before this round found it.
+**How it showed.** A multipart `POST /query` was written to disk, with no limit or deadline. A review of the last release found it.
 
 **Cause.** The form was parsed from an unbounded body.
 

@@ -1,6 +1,6 @@
 # `/ready` answered 200 on a node that had none of its replicas back
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** One node at a time got a copied or empty folder, and the next followed once `/ready` answered, as the docs said. Ranges lost their majority for good with every node running.
 

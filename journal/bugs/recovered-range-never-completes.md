@@ -1,6 +1,6 @@
 # A range that was recovered from a replica which was catching up never served its history
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** After `shoal recover`, every query that reached past memory failed with `53000`, for good, and the range never got a second voter.
 

@@ -1,6 +1,6 @@
 # A recovery left the clock down when a surviving keeper had a restored folder
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** With one node gone, one restored from a copy and one intact, `shoal recover` revived the ranges and then failed with "the cluster clock has no majority", each time.
 

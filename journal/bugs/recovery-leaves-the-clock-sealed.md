@@ -1,6 +1,6 @@
 # A recovery sealed the clock and forgot that it had
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** Three of seven nodes were gone, and the cluster still served. After `shoal recover`, every statement failed with "the cluster clock has no majority", and running it again did not help.
 

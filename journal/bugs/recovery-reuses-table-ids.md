@@ -1,6 +1,6 @@
 # After a recovery, a new table could hold a lost table's data
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A table was made and written just before a majority was lost. The survivor had its rows but not its definition, and the next `CREATE TABLE` showed those rows.
 

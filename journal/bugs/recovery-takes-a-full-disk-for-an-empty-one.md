@@ -1,6 +1,6 @@
 # A recovery took a node with a full disk for one that holds nothing
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** One node was gone, one lagged, and the third had every write but a full disk. `shoal recover --apply` restarted every
 range from the one that lagged, and none of five acknowledged rows was left. It then failed without saying which ranges it had reset.

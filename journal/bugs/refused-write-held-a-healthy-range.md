@@ -1,6 +1,6 @@
 # A refused write made a healthy range unavailable
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** One `INSERT` into a range without a majority and a healthy one got `58000`. Reads and writes of its keys in the healthy range were then refused for the whole outage.
 

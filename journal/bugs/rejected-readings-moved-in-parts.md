@@ -2,7 +2,7 @@
 
 **How it showed.** Moving 15,000 rejected readings of each of three devices showed one of them with 5,000. The promise is 100,000 of a request at once.
 
-**Found by** the review before this round, as part of [a wider bug](device-torn-within-a-request.md) whose fix left this out.
+**Found by** a review of the last release, as part of [a wider bug](device-torn-within-a-request.md) whose fix left this out.
 
 **Cause.** A batch ended at 20,000 rows or 16 MiB, whatever their devices.
 

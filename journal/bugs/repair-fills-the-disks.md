@@ -1,6 +1,6 @@
 # When one node died, repair filled the other nodes' disks
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** Four disks were 89% full, and one node died. Repair used up the other three and their reserves, and the whole cluster stopped.
 

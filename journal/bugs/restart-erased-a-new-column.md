@@ -1,6 +1,6 @@
 # An UPDATE that started again erased a column that was added meanwhile
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A slow `UPDATE` of keys met a row whose key had changed, after another session had added and filled a column. It succeeded, and the column was NULL in every row.
 

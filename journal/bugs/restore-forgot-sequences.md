@@ -2,7 +2,7 @@
 
 **How it showed.** After a restore, the ids of rows that had been deleted were given out again. One row with the highest id made every later `INSERT` fail.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** A sequence was resumed from `max(column)`.
 

@@ -3,7 +3,7 @@
 **How it showed.** In a table with `ts timestamptz(0)`, ten posted readings 100 ms apart came back as two, and the restore reported ten.
 With `sensor varchar(8)`, a longer posted name stopped every restore.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Line protocol ignores a column's length and precision, and the restore's `COPY` applied them. Readings were not counted at the end.
 

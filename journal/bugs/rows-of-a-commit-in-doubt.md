@@ -1,6 +1,6 @@
 # Rows of a commit in doubt waited for another range
 
-**Found by** the review before this round. `shoal torture` then met it in CI, in its scenario `lost-majority`, and again in one of 48 runs of that scenario.
+**Found by** a review of the last release. `shoal torture` then met it in CI, in its scenario `lost-majority`, and again in one of 48 runs of that scenario.
 
 **How it showed.** A commit across ranges was being decided as the range of its lowest device lost its majority. Until that range was back, queries and writes that met its rows in healthy ranges got `58000`.
 

@@ -1,6 +1,6 @@
 # After a DELETE under a retention that was then undone, a sensor refused good readings
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** With a retention of two days, all visible readings of a sensor were deleted, and the retention was lifted. A reading of five days ago was
 rejected as `late`, though the sensor's newest was ten days old. A backfill could not place it either.

@@ -1,6 +1,6 @@
 # A slow change of keepers looked like a clock without a majority
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** On a crowded machine, with one node faulty at a time, some posts got "the cluster clock has no majority". The logs are gone, so that this was their cause is inferred from the code.
 

@@ -1,6 +1,6 @@
 # In a transaction block, a COPY of rows that took over 30 s always failed
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A client sent rows steadily for 45 s, and got `72000` at the end. psycopg opens a block by default.
 

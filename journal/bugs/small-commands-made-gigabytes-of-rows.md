@@ -3,7 +3,7 @@
 **How it showed.** Three ways: 90,000 rejected readings with one 60 KB text; the same text for 90,000 sensors; and a `DELETE` of one row
 in each of 1,000 packs of rejected texts. Each command was committed, so the replicas died again when they replayed it.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Commands were sized by their length, and hold each text once. Applying copies it into each sensor's dictionary, or into each rejected row's
 key and value. Touching a packed row turned its pack into 256 rows. And changed rows stayed in memory until a save, which only time and the log's length bring on.

@@ -12,6 +12,6 @@
 | A syntax error in a long `INSERT` did not stop its message's earlier statements | Its rows were parsed only as they ran | One row of each shape is parsed first |
 | `FuzzParseText` failed on `int2vector` | Its binary form starts at 0, which input refused | Input accepts the type's own start |
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Tests.** `testdata/postgres/modifiers.txt` and `session_order.txt`, `testdata/shoal/differences.txt`, the fuzzer's saved input, and `TestAMalformedLongInsertStopsItsWholeMessage`.

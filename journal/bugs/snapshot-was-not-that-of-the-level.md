@@ -1,6 +1,6 @@
 # A transaction's snapshot was not always that of its level
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1` fixed no snapshot. A level that was set under a savepoint and rolled back left its snapshot to a `READ COMMITTED` transaction.
 

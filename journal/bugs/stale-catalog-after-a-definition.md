@@ -1,6 +1,6 @@
 # After one definition, a transaction kept its old catalog
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** After `CREATE TABLE`, a transaction read readings that another had truncated. Its new column showed the values of another session's. A `DROP TABLE IF EXISTS` that
 had found nothing dropped, at `COMMIT`, a table that was made later. It did not see its own retention.

@@ -1,6 +1,6 @@
 # `shoal.retention` showed a retention that had been replaced
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A node that had been paused showed the old retention and cutoffs after an acknowledged `ALTER TABLE`, with no warning.
 

@@ -1,6 +1,6 @@
 # After an aborted merge, a range never closed a stamp that a reader waited for
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A read arrived just as a range was frozen for a merge. The merge was aborted, and the read ended in an error although the range was healthy.
 

@@ -1,6 +1,6 @@
 # A node that was started on a full disk exited
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** With its reserve used up, a starting node exited with 1, or hung in opening its store and exited once there was room. After five tries, systemd gave up.
 

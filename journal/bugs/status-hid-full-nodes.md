@@ -1,6 +1,6 @@
 # `shoal status` showed a node that refuses writes as healthy
 
-**How it showed.** The console and the metrics showed full memory and full disks. `shoal status` and `shoal.nodes` showed only `live`. The review before this round asked that health come from one place.
+**How it showed.** The console and the metrics showed full memory and full disks. `shoal status` and `shoal.nodes` showed only `live`. A review of the last release asked that health come from one place.
 
 **Cause.** The console's script worked the node's state out for itself, and the view had no column for it.
 

@@ -1,6 +1,6 @@
 # Two tests of storage failed under `-race` and with more seeds
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** `TestReadersRaceSplitsAndMerges` failed under `-race`, and `TestRandomHistoriesWithCorrections` with `-seeds 60`.
 

@@ -3,7 +3,7 @@
 **How it showed.** A view made in Berlin with `ts >= '2026-01-02 00:00'` summed 25 parts there, 24 in UTC and 18 in Chicago.
 A default and a `PREPARE` did the same.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Definitions are kept as text, and a literal in one was read anew in the reader's session.
 

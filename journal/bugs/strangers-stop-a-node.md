@@ -1,6 +1,6 @@
 # Anyone who could reach a port could stop or kill a node
 
-**How it showed.** HTTP requests with no credentials, whose bodies never came, used up a node's descriptors, so that it took its disk for failed. With 9,000 headers each, under 7,000 of them killed it. Silent connections to the SQL port shut out all logins. The review before this round found it.
+**How it showed.** HTTP requests with no credentials, whose bodies never came, used up a node's descriptors, so that it took its disk for failed. With 9,000 headers each, under 7,000 of them killed it. Silent connections to the SQL port shut out all logins. A review of the last release found it.
 
 **Cause.** Only writes had a deadline, a refusal waited for the body, the HTTP and peer ports had no cap, and that of the SQL port ignored the limit on open files and counted strangers with clients.
 

@@ -3,7 +3,7 @@
 **How it showed.** A node sent a `Reject` to a paused hub, and then through another. The post ended, and an administrator deleted the row from
 `rejected_readings`. The first hub resumed and passed on its copy, and the row was back.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Writes say since when they are, and changes of rows have a record. A `Reject` had neither, and adds any row that is missing.
 

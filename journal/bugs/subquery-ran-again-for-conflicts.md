@@ -1,6 +1,6 @@
 # A subquery ran again for the rows that conflicted
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** One upsert stored two values of `(SELECT run FROM r)`, where `r` drew a random id. An `UPDATE` of a sample of ten rows changed one, after another writer had touched them.
 

@@ -1,6 +1,6 @@
 # Sums from summaries overflowed with no error
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** With two readings of 1.797e308, `sum` and `avg` gave `Infinity` and `stddev` gave `NaN`. PostgreSQL fails with `22003`,
 and so did Shoal wherever it read single readings.

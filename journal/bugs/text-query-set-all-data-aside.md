@@ -3,7 +3,7 @@
 **How it showed.** A text sensor was forgotten under a retention, and reported again before its range was next saved. A query for its newest
 text failed with "stored data is damaged", went on to the next replica, and each node in turn moved its whole store to `damaged/`.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Forgetting leaves an empty chain for each old dictionary until the next save. The sensor's codes start again at 0, so such a key can lie inside
 a new dictionary, and `loadDictionary` stopped there. Behind that, every failure to decode counted as damage to the disk, in reads and in applying alike.

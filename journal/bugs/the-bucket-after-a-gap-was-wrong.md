@@ -1,6 +1,6 @@
 # The `interpolated_` functions were wrong beside a filled gap
 
-**How it showed.** A machine that ran from 06:10 to 09:40 had 0 minutes in its last hour, and none in the two before (P607).
+**How it showed.** A machine that ran from 06:10 to 09:40 had 0 minutes in its last hour, and none in the two before.
 
 **Found by** a model that tried other systems' public bug reports.
 

@@ -1,6 +1,6 @@
 # Over a thin link a replica never caught up
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** Four snapshots of 24 MB in all, over 8 Mbit/s, had not arrived after 100 s, and the link stayed full. At 3 Mbit/s, every piece of history was thrown away as it came.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With one node of three stopped by SIGSTOP during a statement, each tool was still waiting after 130 s, though the others served.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Only connecting had a timeout, and a paused process's kernel answers keep-alives. Retries also counted their minute from the start of the work.
 

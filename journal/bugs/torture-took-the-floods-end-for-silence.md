@@ -1,6 +1,6 @@
 # Torture took the end of its flood for a node's silence
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** `TestPromisesHold/overload` once failed with "gave no reply within 66.972845ms", where the limit is 40 s.
 

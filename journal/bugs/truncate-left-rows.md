@@ -1,6 +1,6 @@
 # TRUNCATE left rows behind
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** Two overlapping runs of `TRUNCATE; INSERT` both committed, and doubled the table. Under `REPEATABLE READ`, a row that was acknowledged before the `TRUNCATE` outlived it.
 

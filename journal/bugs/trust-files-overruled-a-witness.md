@@ -1,6 +1,6 @@
 # `--trust-files` overruled a peer, and failed after a second copy
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** B started from an old copy, and A told it so. Restarted with `--trust-files`, B voted again, and with A down, acknowledged writes were lost.
 After two starts with touched files, the flag brought nothing back.

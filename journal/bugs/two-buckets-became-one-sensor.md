@@ -2,7 +2,7 @@
 
 **How it showed.** A value of 9999 that was posted to the bucket `test` became the highest of a sensor in `production`.
 
-**Found by** the review of 0.5.0 (U702).
+**Found by** the review of 0.5.0.
 
 **Cause.** `bucket` and `db` were ignored.
 

@@ -1,6 +1,6 @@
 # Two drains at once both hung, and left the clock on one keeper
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** On four machines, two drains began together. Neither ended, the keepers fell from three to one, and the loss of that machine stopped the cluster.
 

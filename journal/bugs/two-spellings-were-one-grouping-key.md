@@ -1,6 +1,6 @@
 # Two spellings of one `CASE` were one key in grouping sets
 
-**How it showed.** Both had a value in every row, and `grouping()` was 0 (P611). So had `NULLIF` and its `CASE`, and `IS TRUE` and `IS NOT DISTINCT FROM true`.
+**How it showed.** Both had a value in every row, and `grouping()` was 0. So had `NULLIF` and its `CASE`, and `IS TRUE` and `IS NOT DISTINCT FROM true`.
 
 **Found by** a model that tried other systems' public bug reports.
 

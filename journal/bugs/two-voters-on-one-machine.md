@@ -1,6 +1,6 @@
 # Two voters on one machine were never parted, and nothing showed them
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A disk was moved to another machine, or a merge met a move. A range then kept two voters on one machine, and the loss of that machine stopped it.
 

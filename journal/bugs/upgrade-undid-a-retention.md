@@ -3,7 +3,7 @@
 **How it showed.** `ALTER TABLE rejected_readings RESET (retention)`, run as soon as an upgraded cluster was ready, succeeded. Seconds later the table had
 the 30 days of `readings` after all.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** The old cluster-wide retention is adopted by a background step, which sets the period of the whole family.
 

@@ -1,6 +1,6 @@
 # An upsert of many existing rows took quadratic time
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** With no other client, `INSERT ... ON CONFLICT DO UPDATE` of 60,000 rows that existed took 39 s, and one of 150,000 did not end.
 

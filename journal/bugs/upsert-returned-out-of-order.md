@@ -1,6 +1,6 @@
 # An upsert returned its rows in another order than they were sent
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** `INSERT ... ON CONFLICT DO UPDATE ... RETURNING` gave the new rows first, so a client that pairs ids with objects by position got other rows' ids.
 `RETURNING 100 / n` also failed for a proposed row that was never stored.

@@ -3,7 +3,7 @@
 **How it showed.** "The line with the highest mean", written with `WITH`, had no row in a quarter of runs. Ten urgent orders joined to
 themselves gave 0 to 10 rows. The subtotals of a `ROLLUP` over a limited subquery did not add up.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Ranges answer in any order, so sums round differently and ties fall differently. The binder bound a CTE, a view, the input of
 grouping sets and the operand of `BETWEEN` anew for each use. The optimizer copied subqueries too, as into the spans of a read.

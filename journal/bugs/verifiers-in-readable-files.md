@@ -1,6 +1,6 @@
 # Verifiers were in files that anyone could read
 
-**How it showed.** In a data folder that an operator had made with the mode 0755, `meta` and `view` were 0644. They allow passwords to be guessed offline. The review before this round found it.
+**How it showed.** In a data folder that an operator had made with the mode 0755, `meta` and `view` were 0644. They allow passwords to be guessed offline. A review of the last release found it.
 
 **Cause.** Only a folder that the node made itself was closed, and files got the default mode.
 

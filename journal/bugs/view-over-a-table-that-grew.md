@@ -3,7 +3,7 @@
 **How it showed.** After `ADD COLUMN` under a view, backups succeeded. The restore stopped at "column reference is ambiguous" before any data,
 or a `NATURAL JOIN` view came back with other rows. Any view or default that the cluster refused cost the whole restore.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** A view sees only the columns that its relations had. `shoal.definitions` imitated that with `WITH` queries, and only for a text with a `*`.
 A name with a schema bypassed them.

@@ -1,6 +1,6 @@
 # A statement could become visible before the write that it gave way to
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** Only by reading. A lone statement over two ranges conflicts with a write whose stamp is still ahead of the clock, and leaves that row out. Its other rows could then get a lower stamp.
 

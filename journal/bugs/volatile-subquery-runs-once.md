@@ -3,7 +3,7 @@
 **How it showed.** `LATERAL (SELECT w.id, gen_random_uuid())` gave all rows one UUID. A random pick for each row was the same for
 all the rows of a plant. A correlated `WITH` query with `random()` answered with the first outer row's sample.
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **Cause.** Results were kept on false grounds. A scan of a `WITH` query seemed to depend on nothing, though its definition did.
 A fragment hid its volatile calls. And a lateral join became a plain one once flattening had moved its last outer reference.

@@ -1,6 +1,6 @@
 # A folder that was rolled back in place outvoted acknowledged writes
 
-**Found by** the review before this round.
+**Found by** a review of the last release.
 
 **How it showed.** A and B acknowledged rows while C was down. B came back from a snapshot, or by `rsync --inplace`, with A down or 3 s late, and B and C served without the rows.
 When A returned, it and the leader exchanged the same appends without end, and no log said why.
