@@ -30,7 +30,7 @@ func TestRecordsAreReadAsMessagesAre(t *testing.T) {
 	r.awaitCommitted(6)
 	r.expect(everything, "p/l/a motor.rpm 1000000 900", "p/l/a temp 1000000 21.5", "p/l/b temp 1 7")
 	r.expect("SELECT device || ' ' || reason FROM rejected_readings", "c bad")
-	r.expect("SELECT substring(reason FROM 'not JSON|does not fit') || substring(reason FROM ' \\(.*') FROM shoal.refused_lines ORDER BY 1",
+	r.expectRefused("substring(reason FROM 'not JSON|does not fit') || substring(reason FROM ' \\(.*')",
 		"does not fit (partition 0, offset 3)", "not JSON (partition 0, offset 2)")
 	if counts, err := stop(); err != nil || counts.Messages != 6 || counts.Refused != 2 {
 		t.Errorf("it ended with %v and %v", counts, err)
@@ -208,7 +208,7 @@ func TestRecordsThatTheBrokerDeletedUnreadAreRecorded(t *testing.T) {
 	r.must(r.brokers.DeleteRecords(topic, 0, 3))
 	stop = r.start()
 	r.awaitCommitted(4)
-	r.expect("SELECT reason FROM shoal.refused_lines", topic+", partition 0: a gap: the broker deleted the offsets from 1 to 2 before they were read")
+	r.expectRefused("reason", topic+", partition 0: a gap: the broker deleted the offsets from 1 to 2 before they were read")
 	if counts, err := stop(); err != nil || counts.Missed != 2 {
 		t.Error(counts, err)
 	}

@@ -108,6 +108,15 @@ func (r *rig) expect(query string, want ...string) {
 	}
 }
 
+// expectRefused is expect for a column of the refused lines, which are recorded in the background.
+func (r *rig) expectRefused(column string, want ...string) {
+	r.t.Helper()
+	r.await(func() bool {
+		return r.rows(fmt.Sprintf("SELECT (count(*) >= %d)::text FROM shoal.refused_lines", len(want))) == "true"
+	})
+	r.expect("SELECT "+column+" FROM shoal.refused_lines ORDER BY 1", want...)
+}
+
 func (r *rig) await(done func() bool) {
 	r.t.Helper()
 	r.cluster.Eventually(func(context.Context) error {

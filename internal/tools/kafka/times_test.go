@@ -126,7 +126,7 @@ func TestARecordWithNoTimestampGivesNoReadingATime(t *testing.T) {
 	r.start()
 	r.awaitCommitted(3)
 	r.expect(everything, "p/l/d b 0 2")
-	r.expect("SELECT substring(reason FROM 'not known.*') FROM shoal.refused_lines ORDER BY 1", "not known (partition 0, offset 0)", "not known (partition 0, offset 2)")
+	r.expectRefused("substring(reason FROM 'not known.*')", "not known (partition 0, offset 0)", "not known (partition 0, offset 2)")
 }
 
 func TestEverySpellingOfASensorHasOneReceipt(t *testing.T) {
@@ -140,7 +140,7 @@ func TestEverySpellingOfASensorHasOneReceipt(t *testing.T) {
 	r.awaitCommitted(5)
 	r.expect("SELECT sensor || ' ' || count(*) FROM text_readings GROUP BY sensor ORDER BY 1",
 		"a b,c.kafka_record,axis=x 2", "kafka_record 1", "s,axis=x 1", "s.kafka_record,axis=x 1", "value.kafka_record 2")
-	r.expect("SELECT count(*)::text FROM shoal.refused_lines", "1")
+	r.expectRefused("substring(reason FROM 'has no value')", "has no value")
 }
 
 func TestEachRecordGetsTheFirstFreeMicrosecondWhereverReadingResumes(t *testing.T) {
