@@ -15,6 +15,7 @@ import (
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 // enlist shows a new session in pg_stat_activity, until it is closed.
@@ -84,7 +85,7 @@ func (s *Session) scan(text string, source *parse.Statement) (next int, found bo
 		defer s.Pause()
 		err = s.task.Claim()
 	}
-	err = cmp.Or(err, parse.CheckEncoding(text))
+	err = cmp.Or(err, types.CheckString(text))
 	if err == nil {
 		next, found = source.Scan(text, 0)
 	}

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"shoal/internal/sql/activity"
-	"shoal/internal/sql/parse"
 	"shoal/internal/system/monitor"
 	"shoal/internal/system/waits"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // NoteInput says when the client's latest input reached the machine, when the node read it, and when the clock had answered
@@ -49,7 +49,7 @@ func (x *execution) shed(p *Prepared) error {
 
 // ShedText is the refusal that running a text would end in, for a session that is between transactions, at a fraction of the cost. It may miss one.
 func (s *Session) ShedText(text string) error {
-	if len(text) >= largeTextBytes || parse.CheckEncoding(text) != nil {
+	if len(text) >= largeTextBytes || types.CheckString(text) != nil {
 		return nil
 	}
 	source := &s.scanned

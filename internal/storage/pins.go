@@ -21,8 +21,6 @@ type pin struct {
 	// while it was clear sees all of that data.
 	revoked  atomic.Bool
 	position int
-	// number rises with each pin that is opened.
-	number uint64
 	// freed holds the freeings of the span's rows since the pin was opened.
 	freed atomic.Pointer[freeings]
 	// dropped is like revoked, for the data of single tables. What it points to is immutable.
@@ -45,7 +43,6 @@ func diskPin(span keys.Span) *pin { return &pin{span: span, stamp: noStamp} }
 type pins struct {
 	mu     sync.Mutex
 	open   []*pin
-	opened uint64
 	closed bool
 	inUse  sync.WaitGroup
 }
@@ -67,8 +64,7 @@ func (x *pins) add(p *pin, r *Range) error {
 	if p.dropped.Load() != nil {
 		p.dropped.Store(nil)
 	}
-	x.opened++
-	p.number, p.position, x.open = x.opened, len(x.open), append(x.open, p)
+	p.position, x.open = len(x.open), append(x.open, p)
 	x.inUse.Add(1)
 	return nil
 }

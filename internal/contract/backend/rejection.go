@@ -2,7 +2,6 @@ package backend
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"shoal/internal/values/keys"
@@ -77,11 +76,6 @@ func Reject(reading *Reading, reason RejectReason, why string) {
 func (r RejectReason) Main() RejectReason {
 	main, _, _ := strings.Cut(string(r), ",")
 	return RejectReason(main)
-}
-
-// Has reports whether another is the main reason, or was added to it.
-func (r RejectReason) Has(other RejectReason) bool {
-	return slices.Contains(strings.Split(string(r), ", "), string(other))
 }
 
 // StrayHost is the one device whose rejected readings are taken at full memory even if it is new.

@@ -51,8 +51,8 @@ type diskIdentity struct {
 	// epochIsNew says that the epoch began in this run.
 	epochIsNew bool
 	// verified is set once the checks that began at startedAt are over.
-	verified              bool
-	startedAt, verifiedAt time.Duration
+	verified  bool
+	startedAt time.Duration
 	// unsynced counts the changes to identity that are not durable yet. No frame leaves meanwhile.
 	unsynced int
 }

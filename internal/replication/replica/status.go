@@ -22,8 +22,6 @@ type Status struct {
 	// Unverified says that the node has yet to learn whether its disk is up to date, and
 	// Stopped that its replicas have stopped. It then lists none, whatever it holds.
 	Unverified, Stopped bool
-	// Slow says that this node's disk or network is much slower than a peer's.
-	Slow bool
 	// Down lists the members of local ranges that do not answer.
 	Down []topology.NodeID
 	// Elections counts those that this node has won, and FalseAlarms the silent peers
@@ -102,7 +100,7 @@ func (h *Host) Postponements() uint64 { return h.postponements.Load() }
 // Inspect is Status with a callback.
 func (h *Host) Inspect(done func(Status)) {
 	h.postAlways(func() {
-		status := Status{Slow: h.liveness.slow(), Elections: h.elections, FalseAlarms: h.liveness.falseAlarms, Waits: h.waits}
+		status := Status{Elections: h.elections, FalseAlarms: h.liveness.falseAlarms, Waits: h.waits}
 		status.Unverified, status.Stopped, status.Received = !h.identity.verified, h.stopped, h.received
 		for _, p := range h.liveness.peers {
 			if p.down && h.liveness.shares(p) {

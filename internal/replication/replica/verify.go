@@ -83,7 +83,7 @@ func (id *diskIdentity) verify() {
 	if h.now < id.startedAt+peerReportWait && slices.ContainsFunc(h.liveness.peers, func(p *peer) bool { return !p.reported }) {
 		return
 	}
-	id.verified, id.verifiedAt = true, h.now
+	id.verified = true
 	// The clock has reached that stamp, or was about to.
 	h.clock.Raise(h.highestStamp(), 0)
 	h.clock.read()

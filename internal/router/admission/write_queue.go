@@ -81,9 +81,9 @@ type Pass struct {
 	queued, heldUp time.Duration
 
 	// queue.mutex guards the rest. position is in queue.inside, or -1.
-	admitted      bool
-	position      int
-	entered, ends time.Duration
+	admitted bool
+	position int
+	ends     time.Duration
 }
 
 // Watch tells a request that queues whether its turn will be of any use.
@@ -318,7 +318,7 @@ func (c *Controller) admitLocked(d *writeQueue) {
 		if share < 1 && d.kind == liveReadings {
 			d.nextAt = max(d.nextAt, now-burstCredit) + min(c.liveTime(p.readings, share), longestGap)
 		}
-		p.admitted, p.position, p.entered = true, len(d.inside), now
+		p.admitted, p.position = true, len(d.inside)
 		p.ends = now + leaseTime + time.Duration(p.readings)*leasePerReading
 		d.inside, d.readings, d.nextEnd = append(d.inside, p), d.readings+p.readings, min(d.nextEnd, p.ends)
 		count++

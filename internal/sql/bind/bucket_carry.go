@@ -104,7 +104,9 @@ func (p bucketEnds) renamed(from, to []plan.Column) []ending {
 	return plan.Map(from, func(c plan.Column) ending { return plan.Substitute(p.charged(p.endings[c.ID]), names) })
 }
 
-func (p bucketEnds) like(columns []plan.Column) []plan.Column { return p.columnsFor(asExprs(columns)) }
+func (p bucketEnds) like(columns []plan.Column) []plan.Column {
+	return p.columnsFor(plan.AsExprs(columns))
+}
 
 func (p bucketEnds) carryScan(scan plan.WithScan) plan.Node {
 	if defined := p.definitions[scan.ID]; defined != nil {
@@ -195,7 +197,7 @@ func (p bucketEnds) markSides(n *plan.SetOp, sides [2]plan.Node) plan.Node {
 	own := [2][]plan.Column{n.Left.Output(), n.Right.Output()}
 	var rows, ends [2][]plan.Expr
 	for side := range sides {
-		rows[side] = append(asExprs(own[side]), truth(side == 0))
+		rows[side] = append(plan.AsExprs(own[side]), truth(side == 0))
 	}
 	for side, node := range sides {
 		shaping := p.shaping(own[side], node)

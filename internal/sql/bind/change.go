@@ -235,11 +235,7 @@ func (b *binder) insertedValues(rows [][]*pg.Node, table *catalog.Table, positio
 		values.Rows = append(values.Rows, exprs)
 	}
 	values.Columns = plan.Map(typesOf(values.Rows[0]), b.newColumn)
-	return values, asExprs(values.Columns)
-}
-
-func asExprs(columns []plan.Column) []plan.Expr {
-	return plan.Map(columns, func(c plan.Column) plan.Expr { return c })
+	return values, plan.AsExprs(values.Columns)
 }
 
 // completeRows returns whole rows, with defaults in the columns that are not given.
@@ -283,7 +279,7 @@ func (b *binder) returning(nodes []*pg.Node, target *pg.RangeVar, table *catalog
 }
 
 func (b *binder) withReturning(input plan.Node, rows []plan.Column, returning []plan.Expr) plan.Node {
-	exprs := append(asExprs(rows), returning...)
+	exprs := append(plan.AsExprs(rows), returning...)
 	return b.withExprs(relation{input, make([]column, len(exprs))}, exprs).node
 }
 
@@ -357,7 +353,7 @@ func (b *binder) chooseArbiters(node *pg.InferClause, change *Change) {
 // assignments adds to input the row that SET makes of old.
 func (b *binder) assignments(input plan.Node, nodes []*pg.Node, table *catalog.Table, old []plan.Column, s *scope) (plan.Node, []plan.Column) {
 	s.in(dataClause("UPDATE"))
-	row, assigned := asExprs(old), make([]bool, len(old))
+	row, assigned := plan.AsExprs(old), make([]bool, len(old))
 	for _, node := range nodes {
 		target, position := node.GetResTarget(), b.targetPositions(table, []*pg.Node{node})[0]
 		if assigned[position] {

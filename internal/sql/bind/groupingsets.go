@@ -200,7 +200,7 @@ func (b *binder) aggregateSets(q *selection, g *grouping) plan.Node {
 		if branch := b.aggregateSet(again, nth); union == nil {
 			union = branch
 		} else {
-			union = &plan.SetOp{Kind: plan.Union, All: true, Left: union, Right: branch, Columns: b.columnsFor(asExprs(branch.Output()))}
+			union = &plan.SetOp{Kind: plan.Union, All: true, Left: union, Right: branch, Columns: b.columnsFor(plan.AsExprs(branch.Output()))}
 		}
 	}
 	if shared != nil {

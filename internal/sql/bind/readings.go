@@ -24,14 +24,14 @@ func (b *binder) deleteReadings(node *pg.DeleteStmt, m matches) {
 	var query plan.Node
 	if len(node.UsingClause) == 0 && takesOneWindow(m.condition, m.scan) {
 		// Summaries answer this, however many readings there are.
-		query = &plan.Aggregate{Input: m.node, Groups: plan.Map(asExprs(sensor), b.project), Calls: []plan.AggregateCall{
+		query = &plan.Aggregate{Input: m.node, Groups: plan.Map(plan.AsExprs(sensor), b.project), Calls: []plan.AggregateCall{
 			{Result: b.newColumn(time.Type), Func: plan.Min, Args: []plan.Expr{time}},
 			{Result: b.newColumn(time.Type), Func: plan.Max, Args: []plan.Expr{time}},
 			{Result: b.newColumn(types.Int8), Func: plan.Count},
 		}}
 	} else {
 		one := plan.Const{Type: types.Int8, Value: types.NewInt(1)}
-		query = &plan.Project{Input: m.node, Columns: plan.Map(append(asExprs(sensor), time, time, one), b.project)}
+		query = &plan.Project{Input: m.node, Columns: plan.Map(append(plan.AsExprs(sensor), time, time, one), b.project)}
 	}
 	b.statement.Change.Key, b.statement.Query = nil, b.fitWidths(m.scope.parent.materialize(query))
 	b.statement.Change.Hidden = b.hiddenMatches(m)

@@ -31,7 +31,7 @@ func (b builder) aggregate(n *plan.Aggregate) operator {
 	if n = sharingCommon(n); b.groupsAreRows(n) {
 		return b.rowAggregate(n)
 	}
-	input, keys := b.operator(n.Input), exprsOf(n.Groups)
+	input, keys := b.operator(n.Input), plan.Projected(n.Groups)
 	g := &grouper{x: b.x, outputs: newOutputs(n.Output()), input: input, keys: b.operands(keys, input)}
 	hashed := keys
 	if len(keys) > 1 && isDeviceNumber(keys[0], n.Input) && b.x.replica.single {

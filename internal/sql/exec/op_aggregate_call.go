@@ -54,7 +54,7 @@ func (b builder) aggregateCall(c plan.AggregateCall, from source) *aggregateCall
 		for i, arg := range spec.Args {
 			call.given.add(plan.Column{ID: plan.ColumnID(i + 1), Type: arg})
 		}
-		call.distinct = b.keys(asExprs(call.given.columns), &call.given)
+		call.distinct = b.keys(plan.AsExprs(call.given.columns), &call.given)
 	}
 	if c.Distinct || len(c.Order) > 0 {
 		call.waiting, call.chosen = vectorsFor(c.Args), vectorsFor(c.Args)

@@ -127,10 +127,6 @@ func (p *project) column(c plan.Column) *types.Vector {
 	return sources{&p.outputs, &p.passed}.column(c)
 }
 
-func exprsOf(projections []plan.Projection) []plan.Expr {
-	return plan.Map(projections, func(p plan.Projection) plan.Expr { return p.Expr })
-}
-
 func (r *rename) column(c plan.Column) *types.Vector {
 	for _, p := range r.columns {
 		if original, ok := p.Expr.(plan.Column); ok && p.ID == c.ID {

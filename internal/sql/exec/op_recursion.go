@@ -36,9 +36,9 @@ func (b builder) recursion(n *plan.Recursion) operator {
 	maps.Copy(withs, b.withs)
 	b.withs = withs
 	r.step = b.operator(n.Step)
-	r.initialCols, r.stepCols = b.operands(asExprs(n.Initial.Output()), r.initial), b.operands(asExprs(n.Step.Output()), r.step)
+	r.initialCols, r.stepCols = b.operands(plan.AsExprs(n.Initial.Output()), r.initial), b.operands(plan.AsExprs(n.Step.Output()), r.step)
 	if !n.All {
-		r.seen, r.keys = tableFor(asExprs(n.Columns)), b.keys(asExprs(n.Columns), &r.outputs)
+		r.seen, r.keys = tableFor(plan.AsExprs(n.Columns)), b.keys(plan.AsExprs(n.Columns), &r.outputs)
 	}
 	return r
 }

@@ -28,15 +28,11 @@ type setOp struct {
 
 func (b builder) setOp(n *plan.SetOp) operator {
 	s := &setOp{x: b.x, node: n, outputs: newOutputs(n.Columns), left: b.operator(n.Left), right: b.operator(n.Right)}
-	s.leftCols, s.rightCols = b.operands(asExprs(n.Left.Output()), s.left), b.operands(asExprs(n.Right.Output()), s.right)
+	s.leftCols, s.rightCols = b.operands(plan.AsExprs(n.Left.Output()), s.left), b.operands(plan.AsExprs(n.Right.Output()), s.right)
 	if n.Kind != plan.Union {
-		s.seen, s.keys = tableFor(asExprs(n.Columns)), b.keys(asExprs(n.Columns), &s.outputs)
+		s.seen, s.keys = tableFor(plan.AsExprs(n.Columns)), b.keys(plan.AsExprs(n.Columns), &s.outputs)
 	}
 	return s
-}
-
-func asExprs(columns []plan.Column) []plan.Expr {
-	return plan.Map(columns, func(c plan.Column) plan.Expr { return c })
 }
 
 // keys builds expressions whose values are to be told apart.

@@ -37,7 +37,7 @@ type encoder struct {
 }
 
 func (b builder) encoder(n plan.Node, from source, out *[]byte) *encoder {
-	return &encoder{x: b.x, columns: b.operands(asExprs(n.Output()), from), out: out}
+	return &encoder{x: b.x, columns: b.operands(plan.AsExprs(n.Output()), from), out: out}
 }
 
 func (e *encoder) push(r rows) error {

@@ -15,7 +15,7 @@ import (
 
 // groupsAreRows reports whether each row of an aggregate's input is a group by itself.
 func (b builder) groupsAreRows(n *plan.Aggregate) bool {
-	keys := exprsOf(n.Groups)
+	keys := plan.Projected(n.Groups)
 	device, ok := plan.OneRowEach(n.Input, keys)
 	return ok && !b.plain && len(keys) > 0 && (b.x.replica.single || slices.Contains(keys, plan.Expr(device)))
 }

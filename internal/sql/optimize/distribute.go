@@ -260,7 +260,7 @@ func (p placer) filter(n *plan.Filter, r *region) placed {
 
 // aggregate places n, whose form for the replicas is local.
 func (p placer) aggregate(n plan.Node, local *plan.Aggregate, r *region) placed {
-	if len(local.Groups) > 0 && r.separates(projected(local.Groups)) {
+	if len(local.Groups) > 0 && r.separates(plan.Projected(local.Groups)) {
 		return placed{region: r.aggregate(p.o.markRising(local, r.node))}
 	}
 	if p.single {

@@ -25,7 +25,7 @@ func (o *optimizer) mergeDevices(n plan.Node) plan.Node {
 			return n
 		}
 		input, own := merging(each.Input)
-		if input == nil || !own.ignoredBy(projected(aggregate.Groups)...) {
+		if input == nil || !own.ignoredBy(plan.Projected(aggregate.Groups)...) {
 			return n
 		}
 		if !all(aggregate.Calls, own.allowedIn) {

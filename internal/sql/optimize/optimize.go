@@ -242,10 +242,6 @@ func sortExprs(keys []plan.SortKey) []plan.Expr {
 	return plan.Map(keys, func(k plan.SortKey) plan.Expr { return k.Expr })
 }
 
-func projected(projections []plan.Projection) []plan.Expr {
-	return plan.Map(projections, func(p plan.Projection) plan.Expr { return p.Expr })
-}
-
 // contains reports whether n, or a node below it, passes a test.
 func contains(n plan.Node, test func(plan.Node) bool) (found bool) {
 	plan.Visitor{Node: func(n plan.Node) { found = found || test(n) }}.WalkNode(n)

@@ -106,7 +106,7 @@ func (o *optimizer) groupDistinct(n *plan.Aggregate) (lower, upper *plan.Aggrega
 
 // group makes n group by e too, and returns its column.
 func (o *optimizer) group(n *plan.Aggregate, e plan.Expr) plan.Column {
-	if i := indexOf(projected(n.Groups), e); i >= 0 {
+	if i := indexOf(plan.Projected(n.Groups), e); i >= 0 {
 		return n.Groups[i].Column()
 	}
 	c, ok := e.(plan.Column)

@@ -84,7 +84,7 @@ func (r *region) aggregate(n *plan.Aggregate) *region {
 	names, others := partition(n.Groups, func(p plan.Projection) bool { return r.partOf(p.Expr) >= 0 })
 	grouped := r.with(&plan.Aggregate{Input: r.node, Groups: append([]plan.Projection{passThrough(r.device)}, others...), Calls: n.Calls})
 	columns := plan.Map(grouped.node.Output()[1:], passThrough)
-	if final := withFinalSums(r.node); final != nil && isOneRowEach(r.node, projected(others)) && all(n.Calls, returnsItsOnlyRow) {
+	if final := withFinalSums(r.node); final != nil && isOneRowEach(r.node, plan.Projected(others)) && all(n.Calls, returnsItsOnlyRow) {
 		grouped, columns = r.with(final), slices.Clone(others)
 		for _, call := range n.Calls {
 			columns = append(columns, plan.Projection{ID: call.Result.ID, Expr: call.Args[0]})

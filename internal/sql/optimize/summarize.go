@@ -37,7 +37,7 @@ func (o *optimizer) aggregateEarly(n *plan.Aggregate, p path) plan.Node {
 		}
 		upper.Calls = append(upper.Calls, merge)
 	}
-	varying, _ := partition(projected(n.Groups), func(e plan.Expr) bool { return p.varies(e) })
+	varying, _ := partition(plan.Projected(n.Groups), func(e plan.Expr) bool { return p.varies(e) })
 	if summary := summarize(p.scan, slices.Concat(varying, p.timed), early.calls); summary != nil {
 		if used := slices.Concat(p.used, plan.ExprTraits(plan.Exprs(upper)...).Free); p.nullable && !plan.Has(used, p.scan.Devices.Key[plan.DevicePart].ID) {
 			upper.Input = p.rebuild(o.mergeSummaries(summary, p.scan.Where, early.calls, used))
@@ -92,7 +92,7 @@ func (o *optimizer) labelBucketsLast(n *plan.Aggregate, summary *plan.SummarySca
 	isLabel := func(group plan.Projection) bool {
 		return uses(group.Expr, summary.Time) && usesOnly(group.Expr, []plan.Column{summary.Time}, n.Input.Output()) && indexOf(summary.Roundings, group.Expr) < 0
 	}
-	byDevice := plan.ExprTraits(projected(n.Groups)...).Uses(summary.Devices.Key[plan.DevicePart])
+	byDevice := plan.ExprTraits(plan.Projected(n.Groups)...).Uses(summary.Devices.Key[plan.DevicePart])
 	if len(summary.Roundings) == 0 || byDevice || !slices.ContainsFunc(n.Groups, func(g plan.Projection) bool { return isLabel(g) && namesDate(g.Expr) }) || !all(n.Calls, canSplit) {
 		return n
 	}

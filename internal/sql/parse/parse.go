@@ -72,14 +72,6 @@ func Position(text string, offset int) int {
 	return utf8.RuneCountInString(text[:offset]) + 1
 }
 
-// CheckEncoding refuses text that PostgreSQL could not store.
-func CheckEncoding(text string) error {
-	if !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0 {
-		return sqlstate.Errorf(pgerrcode.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8"`)
-	}
-	return nil
-}
-
 func (s *Statement) checkSize(parsed string) error {
 	if len(s.Shape) > MaxShapeBytes {
 		err := sqlstate.Errorf(sqlstate.PastLimit, "statement is longer than %d bytes, not counting its literals", MaxShapeBytes)

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 func scanAll(text string) (statements []Statement) {
@@ -113,7 +114,7 @@ func FuzzScan(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if CheckEncoding(text) != nil {
+		if types.CheckString(text) != nil {
 			return
 		}
 		for _, s := range scanAll(text) {

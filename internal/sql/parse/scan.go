@@ -139,7 +139,7 @@ func (s *Statement) Redacted() string {
 
 // Scan reads the first statement of text that starts at or after from, and
 // returns where the next may start. It reports false if there is none. The text
-// must have passed CheckEncoding. Malformed text is left for Parse to refuse.
+// must have passed types.CheckString. Malformed text is left for Parse to refuse.
 func (s *Statement) Scan(text string, from int) (next int, found bool) {
 	s.Offset = SkipEmpty(text, from)
 	s.Shape, s.Literals, s.Parameters, s.pacer = s.Shape[:0], s.Literals[:0], 0, cpu.Pacer{}

@@ -16,6 +16,14 @@ func Map[From, To any](items []From, f func(From) To) []To {
 	return mapped
 }
 
+// AsExprs returns some columns as expressions.
+func AsExprs(columns []Column) []Expr { return Map(columns, func(c Column) Expr { return c }) }
+
+// Projected returns the expressions of some projections.
+func Projected(projections []Projection) []Expr {
+	return Map(projections, func(p Projection) Expr { return p.Expr })
+}
+
 // Rewriter replaces the direct children of a node or expression. A nil function
 // leaves its children alone, and neither is called with nil. The columns that a node
 // defines are not its children, and a Gather's fragment is a plan of its own.

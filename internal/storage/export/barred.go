@@ -25,13 +25,6 @@ func (p *Page) HasDeletions() bool {
 	return len(p.Barred) > 0 || slices.ContainsFunc(p.Sensors, func(s Sensor) bool { return len(s.tombstones()) > 0 })
 }
 
-// BarsReadings reports whether Barred has any time that a reading can have.
-func (p *Page) BarsReadings() bool {
-	return slices.ContainsFunc(p.Barred, func(s command.BarredSensor) bool {
-		return slices.ContainsFunc(s.Stretches, func(w scan.Window) bool { return w != corrections.Overwritten })
-	})
-}
-
 // MarkOverwrittenTexts adds to Barred the sensors whose dictionaries may have texts that only their tombstones' readings used.
 func (p *Page) MarkOverwrittenTexts() {
 	for i := range p.Sensors {

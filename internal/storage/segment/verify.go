@@ -12,7 +12,6 @@ import (
 
 // verifier makes a segment's summaries again from its readings.
 type verifier struct {
-	info   Info
 	reader Reader
 	digest Digest
 	coder  chunkCoder
@@ -27,7 +26,7 @@ type verifier struct {
 // Verify reads a whole segment, and fails unless it has the readings that were added, and summaries that are theirs.
 // pace is called between sensors, and stops it with an error.
 func Verify(source Source, info Info, pace func() error) error {
-	cache, v := new(Cache), verifier{info: info}
+	cache, v := new(Cache), verifier{}
 	cache.SetLimit(maxRunBytes)
 	err := Scan{Files: Files{Source: source, Cache: cache}, Parts: []Part{info.Part()}, Span: info.Span, Window: everyTime}.eachSensor(&v.reader, func(sensor string, device keys.Key) error {
 		if right, err := v.checkSensor(sensor, device); err != nil {

@@ -30,11 +30,6 @@ func (d *Digest) Add(sensor string, device keys.Key, times []int64, values []flo
 	d.Readings += int64(len(times))
 }
 
-// Plus returns the digest of both sets.
-func (d Digest) Plus(other Digest) Digest {
-	return Digest{d.Readings + other.Readings, d.Hash + other.Hash}
-}
-
 // Info describes a segment.
 type Info struct {
 	Ref

@@ -1,7 +1,6 @@
 package series
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,19 +33,8 @@ type Caches struct {
 	Indexes Indexes
 }
 
-// Forget drops what is kept of a column, whose archive has been given blocks that it lacked.
-// A reader that began before then may put some of it back.
-func (c *Caches) Forget(column *Column) {
-	if set := column.cached.Load(); set != nil {
-		c.Blocks.empty(set)
-	}
-	if own := column.index.Load(); own != nil {
-		own.dropIdle(math.MaxUint32, &c.Indexes)
-	}
-}
-
 // BlockCache keeps the newest archived blocks of the sensors that are read further back than their
-// columns reach. Blocks never change, so only Forget need drop any. It implements memory.Cache.
+// columns reach. Blocks never change, so none goes stale. It implements memory.Cache.
 // Any goroutine may use it.
 type BlockCache struct {
 	mu                    sync.Mutex
@@ -215,17 +203,6 @@ func (c *BlockCache) put(set *runSet, slot Slot, r *run) {
 		set.count++
 	}
 	c.grow(set, grown)
-}
-
-func (c *BlockCache) empty(set *runSet) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i := range set.runs {
-		if old := set.runs[i].Swap(nil); old != nil && set.bytes > 0 {
-			set.count--
-			c.grow(set, -old.bytes())
-		}
-	}
 }
 
 func (c *BlockCache) grow(set *runSet, grown int) {

@@ -67,8 +67,6 @@ type Budget struct {
 	caches                  []sizedCache
 	// refusals counts all, and shortages those that other work caused.
 	refusals, shortages int64
-	// freed is closed at the next release, if anyone waits for one.
-	freed chan struct{}
 }
 
 // New returns a budget of that many bytes. Only Run makes it notice data and resize caches.

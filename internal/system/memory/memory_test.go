@@ -2,11 +2,8 @@ package memory
 
 import (
 	"cmp"
-	"context"
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"shoal/internal/values/sqlstate"
 )
@@ -49,7 +46,7 @@ func TestOneUserLeavesRoomForOthersAndForSmallWork(t *testing.T) {
 
 func TestWhatCanNeverFitIsPastALimit(t *testing.T) {
 	r := New(1000*mib).Reserve(Posts, "gateway")
-	if err := r.Await(t.Context(), 500*mib); !sqlstate.Is(err, sqlstate.PastLimit) || r.Bytes() != 0 {
+	if err := r.Resize(500 * mib); !sqlstate.Is(err, sqlstate.PastLimit) || r.Bytes() != 0 {
 		t.Errorf("got %v, holding %d", err, r.Bytes())
 	}
 }
@@ -72,25 +69,6 @@ func TestARequestIsNotAdvisedToWaitForItself(t *testing.T) {
 	if err := cmp.Or(first.Resize(400*mib), second.Resize(400*mib)); first.Bytes() == 0 || !sqlstate.Is(err, sqlstate.PastLimit) {
 		t.Error(err)
 	}
-}
-
-func TestAwaitGetsWhatIsReleased(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := New(1000 * mib)
-		first, second := b.Reserve(Posts, "gateway"), b.Reserve(Posts, "gateway")
-		if err := first.Resize(400 * mib); err != nil {
-			t.Fatal(err)
-		}
-		short, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		if err := second.Await(short, 400*mib); !sqlstate.Is(err, sqlstate.Overloaded) {
-			t.Errorf("got %v", err)
-		}
-		time.AfterFunc(time.Second, first.Release)
-		if err := second.Await(t.Context(), 400*mib); err != nil {
-			t.Error(err)
-		}
-	})
 }
 
 type fullCache struct{ limit int64 }

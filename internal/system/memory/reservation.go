@@ -1,7 +1,6 @@
 package memory
 
 import (
-	"context"
 	"slices"
 	"sync/atomic"
 
@@ -103,33 +102,6 @@ func (r *Reservation) Resize(bytes int64) error {
 	return nil
 }
 
-// Await is Resize that waits for room until ctx ends. r should be empty, or else two could wait
-// for each other.
-func (r *Reservation) Await(ctx context.Context, bytes int64) error {
-	if r.budget == nil || bytes < stepBytes {
-		return r.Resize(bytes)
-	}
-	b := r.budget
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for !r.resizeLocked(bytes) {
-		if ctx.Err() != nil || bytes > b.largestLocked() {
-			return r.refusalLocked(bytes)
-		}
-		if b.freed == nil {
-			b.freed = make(chan struct{})
-		}
-		freed := b.freed
-		b.mu.Unlock()
-		select {
-		case <-freed:
-		case <-ctx.Done():
-		}
-		b.mu.Lock()
-	}
-	return nil
-}
-
 func (r *Reservation) resizeLocked(bytes int64) bool {
 	b := r.budget
 	more := bytes - bytes%stepBytes - r.drawn
@@ -146,10 +118,6 @@ func (r *Reservation) resizeLocked(bytes int64) bool {
 	b.byUser[r.user], b.peak = held, max(b.peak, b.reserved)
 	if held == 0 {
 		delete(b.byUser, r.user)
-	}
-	if more < 0 && b.freed != nil {
-		close(b.freed)
-		b.freed = nil
 	}
 	if more > 0 && b.reserved-b.sampled > b.shareLocked(minCachePercent) {
 		select {
