@@ -128,6 +128,27 @@ func TestReadersOfStandingCopiesBarelyNoticeAnyLoss(t *testing.T) {
 	}
 }
 
+func TestReadersBarelyNoticeTheLossOfAServerThatFeedsOthers(t *testing.T) {
+	stageStanding(t, func(c *crowd) {
+		for id := topology.NodeID(5); id < firstReader; id++ {
+			c.node(id).server.usePlace(&place{feeders: []topology.NodeID{4}, every: 1})
+		}
+		c.clients.sleep(time.Second)
+		c.jump()
+		c.clients.sleep(time.Second)
+		below := c.node(5).server.readReplicas
+		before := below.Stats()
+		longest := c.slowest(func() {
+			c.crash(c.node(4), false)
+			c.clients.sleep(time.Second)
+		})
+		if after := below.Stats(); longest > 100*time.Millisecond || after.Snapshots > before.Snapshots || after.Switches == before.Switches {
+			t.Errorf("a read took %v, and a server that was fed went from %+v to %+v", longest, before, after)
+		}
+		c.start(c.node(4))
+	})
+}
+
 // handOver has the readers send the queries of devices below 5 to some servers, in turn, and the others to node 6.
 func (c *crowd) handOver(servers ...topology.NodeID) {
 	for id := topology.NodeID(firstReader); id <= lastReader; id++ {
