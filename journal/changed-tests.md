@@ -840,3 +840,36 @@ Two models that wrote none of these changes read them against `e40e609f`.
 | The simulation's tempos; `TestRandomHistoriesWithTotals` | Wider, and the same seeds play other histories |
 | Roll-ups' differential test | Wider. Its new workload was changed after one answer differed from PostgreSQL's. The old workload was then run again, and the cause is rounding: PostgreSQL sums two equal integrals to 12600.000001 and 12600.000000999999, so its `UNION` keeps a row more |
 | `TestCheapWorkDoesNotWaitForCostly` | **Looser.** Nothing guards the first 6 s of a lone user's costly backlog |
+
+## The 108 names of 0.5.0 that are gone
+
+A model that wrote none of the changes read each test at `9f7c1dcd` beside its successor. Of `leaps_test.go` it read only the names and comments. Names are shortened, and quoted words are the round's requirements.
+
+| Tests | Commit | What became of them |
+| --- | --- | --- |
+| 28 of followers, frozen ranges, remnants, outlines, gates, rations and dear work | `996a910a`, `5c9653ba`, `689dce9d`, `7a48a16f`, `280d30ca` | Renamed, with the same numbers and comparisons. The cap's test now says that its machine is contended |
+| `CheapWorkDoesNotWaitForDear` | `280d30ca` | Renamed, and **looser** since, as above |
+| `OnlyBacklogsGiveWay`, `TransfersRestOnly` | `5e0a6744`: background work shares "one allowance" | `BacklogsAndFloodsGiveWay` and `BackgroundWorkTakesWhatQueriesLeave` bound the new shares as tightly |
+| `OnlyWhatALongLineCannotServe` | `8a76e44e`, `3e99eadd`: "one `Admit`, in place of today's eight mechanisms" | `PastItsPeak` and `ANodeThatCanCatchUp` have its burst, its flood and its modest user, under the new rule |
+| `CachedTableServesOnlyItsStamps`, `TableThatAChangeOvertook`, `DerivedValues`, `OnlyTheRowsOfSensorsAreWarmed` | `773a4d46`: "let the applier patch a join's side" | `AChangeMattersOnlyToItsColumns` and three near namesakes, as strict for ledgers |
+| `TablesShareOnlyTheirConstantColumns` | The same | Its mechanism is gone |
+| 15 of hubs | `0f8df8a3`: "replace hubs and standing copies with one role" | Replaced, as strict for the new design. Small clusters, busy nodes and small zones have namesakes. The two of a zone's loss are in `AZonesLoss`, the two of own work in `OwnStatements`, and sizes in `ServersWithoutCopiesFollowTheLoad`. Holders and trees are in `NodesSpreadEvenly` and `NoVoterOrServerFeeds`, a kept share in `OnlyADeadOrUnfitServer`, and room in `SpareSmallMachines`. A returning zone is in `SharesFollowTheData`, turning to the keepers in `RelaysBound`, and idle copies in `ACopyThatNobodyReads` |
+| `HubsKeepCopiesOfRangesThatNobodyHasRead` | The same | `ServersKeepTheirShares`, **weaker** as above |
+| `SomeNodesLeaveAHubWhoseMachineIsBusy` | The same | Its mechanism is gone. Only a slow machine loses its nodes |
+| `HubsShareTheNodes…Evenly`, `HubsLeaveTheEarliestMachines`, `RelaysStayBounded` | The same | **Their behaviour had lost its guard, and is restored** in `without_copies_test.go`. The second now demands the order of machines, since there are more relays and its bound of node 60 fails. The third has a third down at most, not nine tenths |
+| `OneLossMovesFewNodes` | The same | Restored only for the loss of a quiet node. **The product is worse:** without copies, a server's death sends 141 of its zone's 200 nodes to a server that was not among their first two, where the test allowed 60. Seats go by rank, so all later ones shift. Not fixed |
+| `FeedersFollowForTheirChildren…` | The same | Its splits are in `ASplitCostsAServer`. That commit also flattened the simulation's tree of copies, and trees came back without it. **Restored** as `ReadersBarelyNoticeTheLossOfAServerThatFeedsOthers`, with the former 100 ms |
+| Five of holes and doubts in `storage` and `durability` | `a0857284`: "one migration, which runs before clients are served" | `HolesAreFilled`, `OnlyAnOperatorGivesUp`, `NoAnswerLacksABlock` and `AHoleThatNoVoterCanFillLasts`. Stricter: no timeout ends a doubt, and a silent holder is never replaced |
+| Four of `replica/holes_test.go` | The same: delete "0.3.0's history in appends, views and consensus" | Their mechanism is gone |
+| Nine of `leaps_test.go`, two of `meta`'s leaps, `ALeaderLooksForRivals`, `AHealIsExcused` | `e3e77f60`: "delete the code for two histories" | Their mechanisms are gone. `ARollbackLosesNoSplit`, `…NoMerge`, `…NoPieceThatHasMoved` and `ARollbackMakesNoSecondMajority` play the faults at both versions |
+| Three of `histories_test.go` | The same | `ARollbackGivesNoTwoNodesOrTablesOneID`, which is stricter, and two after a false vouch. **No test chooses between two catalogs any more,** only between two histories of rows |
+| `AWriteThatIsNotSecure`, `AReplicaKeepsAWriteOfItsLastMoment` | The same | The same assertions as `BeforeFinalizing…`. The second needs a vouch |
+| `ARestartWaitsOnlyWhile`, `ARestartedKeeperWaits` | `e3e77f60`, `9fcf32fd`: "that requirement is withdrawn" | `AfterAPowerCutARangeServes`, `AnyFourOfFive` and `ARolledBackKeeperWaits` demand a wait without limit |
+| `NoTableOfALostHistory…BeforeAnUpgradeIsFinalized` | `e3e77f60` | Its mechanism is gone, and **so is what it protected.** A catalog of version 5 did not record the ids that it skipped. If such a cluster is upgraded before one of its two histories is chosen, the lost one's tables are freed. That was read, and not run |
+| `AYoungSnapshotOutlastsAPausedVoter` | `dbfaf9e0` | **Weaker on purpose,** as above |
+| Three that were expected to fail: a lost majority, a copy's bucket, two MQTT copies | `d139ab7e`: state the five assumptions once | Plain tests of what the assumptions leave. Stricter, as they were skipped |
+| Eleven of version 5 and of nodes of 0.4.0 | `7803d3dd`: "delete the 31 checks of version 6, the code that serves 0.4.0's nodes and old clients" | Their mechanisms are gone, and `NoClientIsServedBelowVersion6` guards that |
+| `FreeingWaits`, `NoTagMapIsImported`, `NoColumnIsAdded`, `ADeletionPassesOver` | The same | Their halves for version 6 and for old logs remain, as strict |
+
+Three of the four tests in `without_copies_test.go` were shown to fail with their rule taken out. The text that each of `remove-safeguards`' cases looks for is still there.
+`TestAwaitGetsWhatIsReleased` went afterwards with `Reservation.Await`, which nothing else called. `TestWhatCanNeverFitIsPastALimit` now asks `Resize`, and expects the same.
