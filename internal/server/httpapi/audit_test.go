@@ -14,6 +14,7 @@ import (
 	"shoal/internal/tests/tier"
 )
 
+// awaitText is for what is recorded in the background, such as failures and commits.
 func awaitText(t *testing.T, connection *pgx.Conn, query, want string) {
 	t.Helper()
 	for until := time.Now().Add(time.Minute); queryText(t, connection, query) != want; time.Sleep(10 * time.Millisecond) {
@@ -99,8 +100,8 @@ func TestTheAuditLogKeepsNoSecretAndHidesNothingElse(t *testing.T) {
 	expect(t, admin, [][2]string{
 		{"CREATE USER password_bot ENCRYPTED PASSWORD 'never-shown'", ""},
 		{"SELECT 1; DROP USER IF EXISTS password_bot, other", ""},
-		{changesAudited, "user CREATE USER planner PASSWORD 22023; user CREATE USER password_bot PASSWORD; user DROP USER IF EXISTS password_bot, other"},
 	}...)
+	awaitText(t, admin, changesAudited, "user CREATE USER planner PASSWORD 22023; user CREATE USER password_bot PASSWORD; user DROP USER IF EXISTS password_bot, other")
 	accounts := queryText(t, admin, "SELECT shoal.export_accounts()")
 	if _, err := admin.Exec(t.Context(), "SELECT shoal.import_accounts($1)", accounts); err != nil {
 		t.Fatal(err)
@@ -139,10 +140,8 @@ func TestTheAuditLogKeepsNoMisplacedSecret(t *testing.T) {
 			t.Fatalf("%s was taken", mistake)
 		}
 	}
-	expect(t, admin, [2]string{
-		"SELECT statement FROM shoal.audit_log WHERE action <> 'login' OFFSET 1",
-		"ALTER USER admin SET PASSWORD; ALTER SYSTEM SET shoal.archive = 's3://...bucket'; SELECT shoal.drop_token('...')",
-	})
+	awaitText(t, admin, "SELECT statement FROM shoal.audit_log WHERE action <> 'login' OFFSET 1",
+		"ALTER USER admin SET PASSWORD; ALTER SYSTEM SET shoal.archive = 's3://...bucket'; SELECT shoal.drop_token('...')")
 }
 
 func TestACursorsCallIsAuditedUnderItsOwnText(t *testing.T) {
@@ -152,7 +151,7 @@ func TestACursorsCallIsAuditedUnderItsOwnText(t *testing.T) {
 	if _, err := admin.Exec(t.Context(), "FETCH c"); err == nil {
 		t.Fatal("an absent token was dropped")
 	}
-	expect(t, admin, [2]string{changesAudited, "user " + declare + " 42704"})
+	awaitText(t, admin, changesAudited, "user "+declare+" 42704")
 }
 
 func TestADeleteOfRowsIsInTheAuditLog(t *testing.T) {
@@ -165,10 +164,8 @@ func TestADeleteOfRowsIsInTheAuditLog(t *testing.T) {
 	}
 	queryText(t, admin, "DELETE FROM work_orders WHERE id > 500")
 	queryText(t, admin, "BEGIN; DELETE FROM work_orders; COMMIT")
-	expect(t, admin, [][2]string{{
-		"SELECT action, statement FROM shoal.audit_log WHERE action = 'commit' OR statement LIKE '/*%' ORDER BY at",
-		"delete /* 500 rows */ DELETE FROM work_orders WHERE id > 500; delete /* 470 rows */ DELETE FROM work_orders; commit ",
-	}}...)
+	awaitText(t, admin, "SELECT action, statement FROM shoal.audit_log WHERE action = 'commit' OR statement LIKE '/*%' ORDER BY at",
+		"delete /* 500 rows */ DELETE FROM work_orders WHERE id > 500; delete /* 470 rows */ DELETE FROM work_orders; commit ")
 	cluster.Await(0, "10", "SELECT count(*) FROM shoal.audit_log WHERE action = 'delete' AND statement LIKE 'DELETE % id = %'")
 	expect(t, admin, [][2]string{{"SELECT count(*) FROM shoal.audit_log WHERE action = 'delete'", "12"}}...)
 }

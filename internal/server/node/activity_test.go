@@ -141,7 +141,14 @@ func TestTimeoutsComeFromTheSessionThenTheUserThenTheCluster(t *testing.T) {
 	s.must(s.admin, "ALTER SYSTEM SET statement_timeout = '1h'; ALTER USER ann SET statement_timeout = '50ms'")
 	s.await(bob, "1h", timeout)
 	s.expect(ann, endless, sqlstate.Canceled)
-	s.must(ann, "SET statement_timeout = 0")
+	// This statement, too, has only 50 ms.
+	s.Eventually(func(ctx context.Context) error {
+		_, err := ann.Exec(ctx, "SET statement_timeout = 0")
+		if client.Code(err) != sqlstate.Canceled && err != nil {
+			t.Fatal(err)
+		}
+		return err
+	})
 	s.must(ann, "SELECT pg_sleep(0.1)")
 	s.must(ann, "RESET statement_timeout")
 	s.await(ann, "50ms", timeout)

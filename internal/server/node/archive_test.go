@@ -132,6 +132,7 @@ func TestABucketThatStallsFailsOnlyTheReadsThatNeedIt(t *testing.T) {
 	a := startArchiving(t, s3test.Always(s3test.None))
 	a.awaitMoved()
 	a.server.SetFaults(s3test.Always(s3test.Stall))
+	a.EmptyCaches()
 	if _, err := a.Connect(0).Exec(t.Context(), readHistory); client.Code(err) != sqlstate.Unavailable || !strings.Contains(err.Error(), "archive") {
 		t.Fatalf("a read of old history gives %v", err)
 	}
@@ -404,6 +405,7 @@ func TestAnObjectThatIsGoneIsShownAndCanBeGivenUp(t *testing.T) {
 	if err := store.Delete(t.Context(), a.awaitObjects(store, 1)[0].Name); err != nil {
 		t.Fatal(err)
 	}
+	a.EmptyCaches()
 	a.Await(1, "missing from the bucket", "SELECT problem FROM shoal.segments")
 	if _, err := a.Connect(0).Exec(t.Context(), readHistory); client.Code(err) != sqlstate.Unavailable {
 		t.Fatalf("a read of it gives %v", err)
@@ -439,6 +441,7 @@ func TestADamagedObjectIsReportedAndCanBeGivenUp(t *testing.T) {
 	if err := objects.Write(t.Context(), store, object.Name, make([]byte, object.Bytes)); err != nil {
 		t.Fatal(err)
 	}
+	a.EmptyCaches()
 	if _, err := a.Connect(1).Exec(t.Context(), readHistory); err == nil {
 		t.Fatal("a read of a damaged object was answered")
 	}

@@ -106,8 +106,18 @@ func TestQuietNodesWorkThroughHubs(t *testing.T) {
 
 func TestServersKeepTheirSharesBeforeAnyoneReads(t *testing.T) {
 	tier.Long(t)
-	c, _, quiet := startWithHubs(t, func(config *node.Config) { config.StandingShares = 2 })
-	client := c.Connect(quiet[len(quiet)-1])
+	c := nodetest.Start(t, roles.DirectLimit+4, func(config *node.Config) { config.StandingShares = 2 })
+	// Two shares may need most of the nodes as servers.
+	var quiet int
+	c.Eventually(func(context.Context) error {
+		for quiet = range roles.DirectLimit + 4 {
+			if n := c.Node(quiet); n.Meta().View().Roles != nil && n.Router().Forwards() {
+				return nil
+			}
+		}
+		return errors.New("no node uses the cluster's servers")
+	})
+	client := c.Connect(quiet)
 	for _, statement := range []string{
 		`SELECT shoal.split('p', 'l1', 'd')`,
 		`INSERT INTO readings SELECT 'p', 'l' || n, 'd', 's', now(), n FROM generate_series(0, 2) n`,

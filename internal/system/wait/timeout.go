@@ -58,10 +58,11 @@ func (t *timeout) watch(from, until, latest time.Duration) {
 }
 
 func (t *timeout) Err() error {
-	if context.Cause(t.Context) == context.DeadlineExceeded { //nolint:errorlint // Only that of end is meant.
+	err := t.Context.Err()
+	if err != nil && context.Cause(t.Context) == context.DeadlineExceeded { //nolint:errorlint // Only that of end is meant.
 		return context.DeadlineExceeded
 	}
-	return t.Context.Err()
+	return err
 }
 
 // Value hides the inner context, from which children would take the error Canceled. They use AfterFunc instead.

@@ -37,6 +37,7 @@ type Cluster struct {
 	WrapDisk func(vfs.FS) vfs.FS
 
 	t       testing.TB
+	log     *testLog
 	host    string
 	keysDir string
 	adjust  []func(*node.Config)
@@ -56,7 +57,7 @@ type slot struct {
 // are replicated. Each adjust may change every node's Config.
 func Start(t testing.TB, nodes int, adjust ...func(*node.Config)) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, keysDir: t.TempDir(), adjust: adjust}
+	c := &Cluster{t: t, log: newTestLog(t), keysDir: t.TempDir(), adjust: adjust}
 	c.host = loopback.Host(t)
 	var err error
 	c.Keys, err = pki.Init(c.keysDir, []string{c.host})
@@ -89,7 +90,7 @@ func (c *Cluster) Add() int {
 	s := &slot{disk: vfs.NewCrashableMem(), config: node.Config{
 		Dir: "node", KeysDir: c.keysDir, Listen: c.addresses(i),
 		Machine: fmt.Sprint("machine", i), Faults: new(fault.Injector), Env: func(string) string { return "" },
-		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
+		Logger: slog.New(slog.NewTextHandler(c.log, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}}
 	for _, adjust := range c.adjust {
 		adjust(&s.config)

@@ -74,6 +74,14 @@ func (c *Cluster) LoseSegments(slot int) {
 	c.check(c.slots[slot].disk.RemoveAll(SegmentsDir))
 }
 
+// EmptyCaches deletes what the nodes have cached of the bucket. A census may fetch the end of an object at any time.
+func (c *Cluster) EmptyCaches() {
+	c.t.Helper()
+	for _, s := range c.slots {
+		c.check(s.disk.RemoveAll("node/cache"))
+	}
+}
+
 // PutSegment writes a file among those of a slot that is down.
 func (c *Cluster) PutSegment(slot int, name string, content []byte) {
 	c.t.Helper()
