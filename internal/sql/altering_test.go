@@ -22,12 +22,14 @@ func TestCreateTableAsTakesParameters(t *testing.T) {
 }
 
 func TestATableThatIsRenamedAsideAndRebuiltLosesNoWrite(t *testing.T) {
-	c := sqltest.New(t)
-	s := c.Session(t)
-	s.Must("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
-	s.Must("BEGIN; ALTER TABLE t RENAME TO old; CREATE TABLE t AS TABLE old")
-	whileWaiting(t, c, "INSERT INTO t VALUES (7)", func() { s.Must("DROP TABLE old; COMMIT") })
-	expect(t, s, "SELECT sum(id) FROM t", "8")
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		s := c.Session(t)
+		s.Must("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+		s.Must("BEGIN; ALTER TABLE t RENAME TO old; CREATE TABLE t AS TABLE old")
+		whileWaiting(t, c, "INSERT INTO t VALUES (7)", func() { s.Must("DROP TABLE old; COMMIT") })
+		expect(t, s, "SELECT sum(id) FROM t", "8")
+	})
 }
 
 const replaceByCopy = "ALTER TABLE t RENAME TO old; CREATE TABLE t (LIKE old INCLUDING ALL); INSERT INTO t TABLE old"

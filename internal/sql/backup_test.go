@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -37,8 +36,7 @@ func (c *contesting) Save(ctx context.Context, mutations []backend.Mutation, by 
 }
 
 func TestReadingManySequencesIsNoContest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Minute) })
+	onFakeClock(t, func(t *testing.T) {
 		c := sqltest.New(t)
 		s := c.Session(t)
 		var columns []string

@@ -199,22 +199,24 @@ func TestReplacedTableIsNeverSeenEmpty(t *testing.T) {
 }
 
 func TestNoDefinitionComesBetweenACommitsSteps(t *testing.T) {
-	c := sqltest.New(t)
-	s, other := c.Session(t), c.Session(t)
-	s.Must(beforeMigration)
-	s.Must("BEGIN; " + migrations["copy and drop"] + "; INSERT INTO versions VALUES (2, 0)")
-	other.Must("BEGIN; CREATE TABLE made (id int); INSERT INTO versions VALUES (3, 0)")
-	c.BeforeWrite = func() error {
-		if c.Catalog().Claimed(0, []catalog.Subject{`relation "made"`}) != "" {
-			c.BeforeWrite = nil
-			expectToWait(t, other, "COMMIT")
-			expectToWait(t, other, "CREATE VIEW v AS TABLE old")
-			other.Must("CREATE TABLE unrelated ()")
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		s, other := c.Session(t), c.Session(t)
+		s.Must(beforeMigration)
+		s.Must("BEGIN; " + migrations["copy and drop"] + "; INSERT INTO versions VALUES (2, 0)")
+		other.Must("BEGIN; CREATE TABLE made (id int); INSERT INTO versions VALUES (3, 0)")
+		c.BeforeWrite = func() error {
+			if c.Catalog().Claimed(0, []catalog.Subject{`relation "made"`}) != "" {
+				c.BeforeWrite = nil
+				expectToWait(t, other, "COMMIT")
+				expectToWait(t, other, "CREATE VIEW v AS TABLE old")
+				other.Must("CREATE TABLE unrelated ()")
+			}
+			return nil
 		}
-		return nil
-	}
-	s.Must("COMMIT")
-	expect(t, s, "SELECT count(*), (SELECT max(id) FROM versions), to_regclass('unrelated') FROM made", "10|2|unrelated")
+		s.Must("COMMIT")
+		expect(t, s, "SELECT count(*), (SELECT max(id) FROM versions), to_regclass('unrelated') FROM made", "10|2|unrelated")
+	})
 }
 
 func TestTransactionWithDefinitionsSeesOthersDefinitions(t *testing.T) {
@@ -309,23 +311,25 @@ func TestNoWriteIsAcknowledgedToATableThatACommitIsDestroying(t *testing.T) {
 		"serial":   {"TABLE old; TRUNCATE old RESTART IDENTITY", "INSERT INTO old DEFAULT VALUES", "old WHERE id = 1"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := sqltest.New(t)
-			s, other := c.Session(t), c.Session(t)
-			s.Must(beforeMigration)
-			s.Must("SELECT setval('old_id_seq', 10); BEGIN; " + test.destroy + "; INSERT INTO versions VALUES (2, 0)")
-			tried := false
-			c.BeforeWrite = func() error {
-				if !tried && other.Must("SELECT count(*) FROM versions").String() == "2" {
-					tried = true
-					expectToWait(t, other, test.write)
+			onFakeClock(t, func(t *testing.T) {
+				c := sqltest.New(t)
+				s, other := c.Session(t), c.Session(t)
+				s.Must(beforeMigration)
+				s.Must("SELECT setval('old_id_seq', 10); BEGIN; " + test.destroy + "; INSERT INTO versions VALUES (2, 0)")
+				tried := false
+				c.BeforeWrite = func() error {
+					if !tried && other.Must("SELECT count(*) FROM versions").String() == "2" {
+						tried = true
+						expectToWait(t, other, test.write)
+					}
+					return nil
 				}
-				return nil
-			}
-			s.Must("COMMIT")
-			other.Must(test.write)
-			if expect(t, other, "SELECT count(*) FROM "+test.table, "1"); !tried {
-				t.Error("the rows did not come before the definitions")
-			}
+				s.Must("COMMIT")
+				other.Must(test.write)
+				if expect(t, other, "SELECT count(*) FROM "+test.table, "1"); !tried {
+					t.Error("the rows did not come before the definitions")
+				}
+			})
 		})
 	}
 }

@@ -3,8 +3,6 @@ package sql_test
 import (
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/tests/tier"
@@ -22,8 +20,7 @@ func eachRemoval(t *testing.T, test func(t *testing.T, c *sqltest.Cluster, reset
 		for _, level := range []string{"READ COMMITTED", "REPEATABLE READ"} {
 			for _, remove := range []string{"TRUNCATE t", "TRUNCATE t; INSERT INTO t VALUES (1), (3)", "TRUNCATE t RESTART IDENTITY", "DROP TABLE t", "TRUNCATE t; DROP TABLE t"} {
 				t.Run(name+"/"+level+"/"+remove, func(t *testing.T) {
-					synctest.Test(t, func(t *testing.T) {
-						t.Cleanup(func() { time.Sleep(time.Minute) })
+					onFakeClock(t, func(t *testing.T) {
 						test(t, sqltest.New(t), reset, "BEGIN ISOLATION LEVEL "+level+"; ", remove)
 					})
 				})

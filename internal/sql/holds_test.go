@@ -2,7 +2,6 @@ package sql_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"shoal/internal/sql/sqltest"
@@ -55,10 +54,8 @@ func TestSnapshotsAreHeldWhileTheyAreInUse(t *testing.T) {
 }
 
 func TestALaterCursorIsHeldAfterAnOldOneHasLapsed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
 		c := sqltest.New(t)
-		// The watcher of sessions ends a while after the last of them.
-		t.Cleanup(func() { time.Sleep(time.Minute) })
 		s := c.Session(t)
 		s.Must("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (0)")
 		s.Must("DECLARE old CURSOR WITH HOLD FOR TABLE t")
@@ -81,9 +78,8 @@ func TestALaterCursorIsHeldAfterAnOldOneHasLapsed(t *testing.T) {
 }
 
 func TestALaterCursorIsHeldThoughNothingWasWrittenSinceAnOldOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
 		c := sqltest.New(t)
-		t.Cleanup(func() { time.Sleep(time.Minute) })
 		s := c.Session(t)
 		s.Must("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (0)")
 		s.Must("DECLARE old CURSOR WITH HOLD FOR TABLE t")

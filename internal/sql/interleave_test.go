@@ -347,8 +347,10 @@ func TestInterleavedSessionsMatchASerialModel(t *testing.T) {
 	for seed := range tier.Seeds(*interleavings) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			c := sqltest.New(t)
-			interleave(t, seed, 300, c, func() *sqltest.Session { return c.Session(t) })
+			onFakeClock(t, func(t *testing.T) {
+				c := sqltest.New(t)
+				interleave(t, seed, 300, c, func() *sqltest.Session { return c.Session(t) })
+			})
 		})
 	}
 }

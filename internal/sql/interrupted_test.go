@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"shoal/internal/sql/sqltest"
@@ -75,8 +74,7 @@ func TestAnInterruptedMigrationIsWholeOrUndone(t *testing.T) {
 	for seed := range uint64(tier.Seeds(*migrationSeeds)) {
 		var migrated map[string]string
 		for failing, reached := int64(0), true; reached; failing++ {
-			synctest.Test(t, func(t *testing.T) {
-				t.Cleanup(func() { time.Sleep(time.Minute) })
+			onFakeClock(t, func(t *testing.T) {
 				c, s, steps := startMigration(t, seed)
 				other := c.Session(t)
 				before := everyAnswer(c, other)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -65,8 +64,7 @@ func (c *flickering) ChangeCatalog(ctx context.Context, edit func(*catalog.Catal
 
 // behindLock runs a text while a lock lasts that long.
 func behindLock(t *testing.T, text string, lasts time.Duration, outages ...outage) (took time.Duration, err error) {
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Minute) })
+	onFakeClock(t, func(t *testing.T) {
 		c := sqltest.New(t)
 		holder := c.Session(t)
 		holder.Must("BEGIN; DROP TABLE equipment")
@@ -137,8 +135,7 @@ func (c refusing) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog)
 }
 
 func TestTheLockOfAFailedDropEndsSoonAfterItsOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Minute) })
+	onFakeClock(t, func(t *testing.T) {
 		c := sqltest.New(t)
 		node := refusing{c, new(atomic.Pointer[time.Time])}
 		c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})

@@ -6,13 +6,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -83,13 +81,15 @@ func TestAWriteThatWaitedForATruncationOutlivesIt(t *testing.T) {
 }
 
 func TestReadingsWaitForATruncation(t *testing.T) {
-	c := sqltest.New(t)
-	s := c.Session(t)
-	s.Must("BEGIN; TRUNCATE readings")
-	_, err := c.WriteReadings(t.Context(), []backend.Reading{{Table: c.Catalog().Tables["readings"].ID}}, backend.WriteOptions{})
-	expectCode(t, err, sqlstate.Conflict)
-	whileWaiting(t, c, aReading, func() { s.Must("COMMIT") })
-	expect(t, s, "SELECT count(*) FROM readings", "1")
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		s := c.Session(t)
+		s.Must("BEGIN; TRUNCATE readings")
+		_, err := c.WriteReadings(t.Context(), []backend.Reading{{Table: c.Catalog().Tables["readings"].ID}}, backend.WriteOptions{})
+		expectCode(t, err, sqlstate.Conflict)
+		whileWaiting(t, c, aReading, func() { s.Must("COMMIT") })
+		expect(t, s, "SELECT count(*) FROM readings", "1")
+	})
 }
 
 func TestTwoReloadsNeverAddUp(t *testing.T) {
@@ -108,24 +108,24 @@ func TestTwoReloadsNeverAddUp(t *testing.T) {
 }
 
 func TestALockOutlastsItsLeaseAndItsWritersGiveUp(t *testing.T) {
-	tier.Long(t)
-	t.Parallel()
-	c := sqltest.New(t)
-	s := c.Session(t)
-	s.Must("BEGIN; TRUNCATE readings")
-	until := func() (latest int64) {
-		for _, p := range c.Catalog().Pending {
-			latest = p.Until
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		s := c.Session(t)
+		s.Must("BEGIN; TRUNCATE readings")
+		until := func() (latest int64) {
+			for _, p := range c.Catalog().Pending {
+				latest = p.Until
+			}
+			return latest
 		}
-		return latest
-	}
-	first := until()
-	_, err := c.Session(t).Run(aReading)
-	expectCode(t, err, sqlstate.Conflict)
-	for until() == first {
-		time.Sleep(10 * time.Millisecond)
-	}
-	s.Must("COMMIT")
+		first := until()
+		_, err := c.Session(t).Run(aReading)
+		expectCode(t, err, sqlstate.Conflict)
+		for until() == first {
+			time.Sleep(10 * time.Millisecond)
+		}
+		s.Must("COMMIT")
+	})
 }
 
 func TestALockEndsWithItsTransaction(t *testing.T) {
@@ -261,8 +261,7 @@ func TestATruncationThatChangesNoOtherTableReadsNothing(t *testing.T) {
 // The claim is what a node leaves that dies while it commits the same statement.
 func TestCreateTableAsRunsOnceBesideAClaimOnItsName(t *testing.T) {
 	for _, text := range []string{"CREATE TABLE IF NOT EXISTS a AS SELECT 1", "CREATE TABLE a AS SELECT 1"} {
-		synctest.Test(t, func(t *testing.T) {
-			t.Cleanup(func() { time.Sleep(time.Minute) })
+		onFakeClock(t, func(t *testing.T) {
 			c := sqltest.New(t)
 			change := func(edit func(*catalog.Catalog)) {
 				if err := c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error { edit(c); return nil }); err != nil {
@@ -329,31 +328,35 @@ func TestRenamingOrDroppingAColumnEndsTheWritesUnderWay(t *testing.T) {
 }
 
 func TestASequenceGivesOutNoValueAcrossItsRestart(t *testing.T) {
-	c := sqltest.New(t)
-	s, earlier, repeatable := c.Session(t), c.Session(t), c.Session(t)
-	s.Must("CREATE TABLE t (id serial); SELECT setval('t_id_seq', 50)")
-	earlier.Must("BEGIN; SELECT nextval('t_id_seq')")
-	repeatable.Must("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE equipment")
-	s.Must("BEGIN; TRUNCATE t RESTART IDENTITY; INSERT INTO t DEFAULT VALUES")
-	expectToWait(t, c.Session(t), "SELECT setval('t_id_seq', 70)")
-	whileWaiting(t, c, "SELECT nextval('t_id_seq'); INSERT INTO t VALUES (lastval())", func() { s.Must("COMMIT") })
-	_, err := earlier.Run("INSERT INTO t VALUES (51)")
-	expectCode(t, err, sqlstate.Conflict)
-	_, err = repeatable.Run("SELECT setval('t_id_seq', 1000)")
-	expectCode(t, err, sqlstate.Conflict)
-	expect(t, s, "SELECT id FROM t ORDER BY 1", "1\n2")
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		s, earlier, repeatable := c.Session(t), c.Session(t), c.Session(t)
+		s.Must("CREATE TABLE t (id serial); SELECT setval('t_id_seq', 50)")
+		earlier.Must("BEGIN; SELECT nextval('t_id_seq')")
+		repeatable.Must("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE equipment")
+		s.Must("BEGIN; TRUNCATE t RESTART IDENTITY; INSERT INTO t DEFAULT VALUES")
+		expectToWait(t, c.Session(t), "SELECT setval('t_id_seq', 70)")
+		whileWaiting(t, c, "SELECT nextval('t_id_seq'); INSERT INTO t VALUES (lastval())", func() { s.Must("COMMIT") })
+		_, err := earlier.Run("INSERT INTO t VALUES (51)")
+		expectCode(t, err, sqlstate.Conflict)
+		_, err = repeatable.Run("SELECT setval('t_id_seq', 1000)")
+		expectCode(t, err, sqlstate.Conflict)
+		expect(t, s, "SELECT id FROM t ORDER BY 1", "1\n2")
+	})
 }
 
 func TestALockOnReadingsCoversTheirCompanions(t *testing.T) {
-	c := sqltest.New(t)
-	s, other := c.Session(t), c.Session(t)
-	const aText = "INSERT INTO text_readings VALUES ('p', 'l', 'd', 's', now(), 'on')"
-	s.Must("BEGIN; LOCK readings")
-	for _, write := range []string{aText, "DELETE FROM rejected_readings", "DELETE FROM rejected_text_readings"} {
-		expectToWait(t, other, write)
-	}
-	s.Must(aText + "; COMMIT")
-	expect(t, other, "SELECT count(*) FROM text_readings", "1")
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		s, other := c.Session(t), c.Session(t)
+		const aText = "INSERT INTO text_readings VALUES ('p', 'l', 'd', 's', now(), 'on')"
+		s.Must("BEGIN; LOCK readings")
+		for _, write := range []string{aText, "DELETE FROM rejected_readings", "DELETE FROM rejected_text_readings"} {
+			expectToWait(t, other, write)
+		}
+		s.Must(aText + "; COMMIT")
+		expect(t, other, "SELECT count(*) FROM text_readings", "1")
+	})
 }
 
 func TestARepeatableReadCannotLockATableThatWasRenamedSinceItsSnapshot(t *testing.T) {
@@ -379,21 +382,23 @@ func TestARepeatableReadLocksMoreTablesBesideOneThatItHasRenamed(t *testing.T) {
 }
 
 func TestATruncationSparesAnotherKindOfTableThatTookTheNameWhileItWaited(t *testing.T) {
-	for _, text := range []string{"TRUNCATE t", "TRUNCATE t RESTART IDENTITY", "BEGIN; TRUNCATE t; COMMIT", "BEGIN; LOCK TABLE t; COMMIT"} {
-		c := sqltest.New(t)
-		admin := c.Session(t)
-		admin.Must("CREATE USER job PASSWORD 'x' IN ROLE write; CREATE TABLE t (id serial); " + aReading)
-		admin.Must("BEGIN; DROP TABLE t; ALTER TABLE readings RENAME TO t")
-		job := c.SessionOf(t, "job")
-		var committed atomic.Bool
-		c.BeforeWrite = func() error {
-			if !committed.Swap(true) {
-				admin.Must("COMMIT")
+	onFakeClock(t, func(t *testing.T) {
+		for _, text := range []string{"TRUNCATE t", "TRUNCATE t RESTART IDENTITY", "BEGIN; TRUNCATE t; COMMIT", "BEGIN; LOCK TABLE t; COMMIT"} {
+			c := sqltest.New(t)
+			admin := c.Session(t)
+			admin.Must("CREATE USER job PASSWORD 'x' IN ROLE write; CREATE TABLE t (id serial); " + aReading)
+			admin.Must("BEGIN; DROP TABLE t; ALTER TABLE readings RENAME TO t")
+			job := c.SessionOf(t, "job")
+			var committed atomic.Bool
+			c.BeforeWrite = func() error {
+				if !committed.Swap(true) {
+					admin.Must("COMMIT")
+				}
+				return nil
 			}
-			return nil
+			_, err := job.Run(text)
+			expectCode(t, err, sqlstate.Conflict)
+			expect(t, admin, "SELECT count(*) FROM t", "1")
 		}
-		_, err := job.Run(text)
-		expectCode(t, err, sqlstate.Conflict)
-		expect(t, admin, "SELECT count(*) FROM t", "1")
-	}
+	})
 }

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -114,10 +113,8 @@ func (c *delaying) Save(ctx context.Context, mutations []backend.Mutation, by ba
 }
 
 func TestAMessagesStatementsShareTheTimeThatTheyWereHeldUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
 		const long, short, query = 700 * time.Millisecond, 300 * time.Millisecond, "TABLE equipment;"
-		// The watcher of sessions ends a while after the last of them.
-		t.Cleanup(func() { time.Sleep(time.Minute) })
 		c := sqltest.New(t)
 		node := &delaying{Cluster: c}
 		c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
@@ -152,9 +149,8 @@ func TestAMessagesStatementsShareTheTimeThatTheyWereHeldUp(t *testing.T) {
 
 // The router ends a request only if it is old and has been kept waiting, so a script that inherits no wait lives on.
 func TestALongScriptsStatementsTakeOverItsAgeButNotItsWaits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
 		const ms, query = time.Millisecond, "TABLE equipment;"
-		t.Cleanup(func() { time.Sleep(time.Minute) })
 		c := sqltest.New(t)
 		node := &delaying{Cluster: c}
 		c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
@@ -193,8 +189,7 @@ func (c dawdling) Snapshot(ctx context.Context) (backend.Snapshot, error) {
 
 func TestARunTakesOverTheAgeOfItsPreparing(t *testing.T) {
 	for _, syncs := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			t.Cleanup(func() { time.Sleep(time.Minute) })
+		onFakeClock(t, func(t *testing.T) {
 			c := sqltest.New(t)
 			node := dawdling{heldUp{c, new([]time.Duration)}}
 			c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
@@ -246,8 +241,7 @@ func (c sluggish) Save(ctx context.Context, mutations []backend.Mutation, by bac
 }
 
 func TestWritesThatQueueForARowAreAnsweredInTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Minute) })
+	onFakeClock(t, func(t *testing.T) {
 		c := sqltest.New(t)
 		first := c.Session(t)
 		first.Must("CREATE TABLE m (k int PRIMARY KEY, n int); INSERT INTO m VALUES (1, 0)")
@@ -279,8 +273,7 @@ func (c timed) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) er
 }
 
 func TestACommitsDefinitionsShareTheDeadlineOfItsRows(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Minute) })
+	onFakeClock(t, func(t *testing.T) {
 		c := sqltest.New(t)
 		node := timed{c, map[*backend.Timesheet]int{}}
 		c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
@@ -320,9 +313,8 @@ func (c *failing) Read(ctx context.Context, read *backend.Read, consume func([]b
 
 // The outage begins at each statement in turn, and at last after the script.
 func TestALongScriptHasOnlyOneDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
 		const ms, statements = time.Millisecond, 30
-		t.Cleanup(func() { time.Sleep(time.Minute) })
 		c := sqltest.New(t)
 		node := &failing{}
 		c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
@@ -347,8 +339,7 @@ func TestALongScriptHasOnlyOneDeadline(t *testing.T) {
 // waits could never run to its end on a cluster that is slow and healthy.
 func TestALongScriptIsRefusedWithinTwoSecondsOfItsArrival(t *testing.T) {
 	var left time.Duration
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Minute) })
+	onFakeClock(t, func(t *testing.T) {
 		c := sqltest.New(t)
 		node := &delaying{Cluster: c, delay: 180 * time.Millisecond}
 		c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
@@ -377,8 +368,7 @@ func (c *fading) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) 
 }
 
 func TestACommitThatAnOutageCutsShortDoesNotWaitToGiveUpItsLocks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Minute) })
+	onFakeClock(t, func(t *testing.T) {
 		c := sqltest.New(t)
 		node := &fading{Cluster: c}
 		node.changes.Store(1)

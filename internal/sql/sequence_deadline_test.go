@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -47,8 +46,7 @@ func (c *farCounters) Save(ctx context.Context, mutations []backend.Mutation, by
 
 // runBeside runs a message while others insert single rows. It returns how long it took.
 func runBeside(t *testing.T, others int, outage time.Duration, message string) (took time.Duration, err error) {
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Minute) })
+	onFakeClock(t, func(t *testing.T) {
 		c := sqltest.New(t)
 		c.Session(t).Must("CREATE TABLE t (id serial PRIMARY KEY, v int); CREATE TABLE u (id serial PRIMARY KEY); CREATE TABLE w (id serial PRIMARY KEY, n serial)")
 		began := time.Now()

@@ -16,28 +16,30 @@ import (
 )
 
 func TestNodesNeverGiveOutOneValueTwice(t *testing.T) {
-	c := sqltest.New(t)
-	c.Session(t).Must("CREATE TABLE t (id serial PRIMARY KEY)")
-	var group sync.WaitGroup
-	for i := range 12 {
-		if i%4 == 0 {
-			c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c})
-		}
-		s := c.Session(t)
-		group.Go(func() {
-			last := int64(0)
-			for range 30 {
-				result, err := s.Run("INSERT INTO t SELECT FROM generate_series(1, 5) RETURNING id")
-				if err != nil || result.Rows[0][0].Int() <= last {
-					t.Errorf("after %d came %v, with the error %v", last, result, err)
-					return
-				}
-				last = result.Rows[4][0].Int()
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		c.Session(t).Must("CREATE TABLE t (id serial PRIMARY KEY)")
+		var group sync.WaitGroup
+		for i := range 12 {
+			if i%4 == 0 {
+				c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c})
 			}
-		})
-	}
-	group.Wait()
-	expect(t, c.Session(t), "SELECT count(*) FROM t", "1800")
+			s := c.Session(t)
+			group.Go(func() {
+				last := int64(0)
+				for range 30 {
+					result, err := s.Run("INSERT INTO t SELECT FROM generate_series(1, 5) RETURNING id")
+					if err != nil || result.Rows[0][0].Int() <= last {
+						t.Errorf("after %d came %v, with the error %v", last, result, err)
+						return
+					}
+					last = result.Rows[4][0].Int()
+				}
+			})
+		}
+		group.Wait()
+		expect(t, c.Session(t), "SELECT count(*) FROM t", "1800")
+	})
 }
 
 type countedSaves struct {

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"shoal/internal/sql"
 	"shoal/internal/sql/auth"
@@ -22,6 +24,15 @@ import (
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
+
+// onFakeClock runs a test whose time passes only while all its goroutines wait, so a slow machine ends no request.
+func onFakeClock(t *testing.T, test func(*testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		// The watcher of sessions ends a while after the last of them.
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		test(t)
+	})
+}
 
 func expect(t *testing.T, s *sqltest.Session, text, want string) {
 	t.Helper()
@@ -125,82 +136,88 @@ func TestTransactionNeverSeesAKeyTwice(t *testing.T) {
 }
 
 func TestConcurrentIncrementsAreNotLost(t *testing.T) {
-	c := sqltest.New(t)
-	var group sync.WaitGroup
-	for range 8 {
-		s := c.Session(t)
-		group.Go(func() {
-			for range 25 {
-				_, err := s.Run(`INSERT INTO work_orders VALUES ('p', 'l', 'd', 1, 'open', 1)
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		var group sync.WaitGroup
+		for range 8 {
+			s := c.Session(t)
+			group.Go(func() {
+				for range 25 {
+					_, err := s.Run(`INSERT INTO work_orders VALUES ('p', 'l', 'd', 1, 'open', 1)
 					ON CONFLICT (plant, line, device, id) DO UPDATE SET priority = work_orders.priority + 1`)
-				if err == nil {
-					_, err = s.Run("UPDATE work_orders SET priority = priority + 1")
+					if err == nil {
+						_, err = s.Run("UPDATE work_orders SET priority = priority + 1")
+					}
+					if err != nil {
+						t.Error(err)
+					}
 				}
-				if err != nil {
-					t.Error(err)
-				}
-			}
-		})
-	}
-	group.Wait()
-	expect(t, c.Session(t), "SELECT priority FROM work_orders", "400")
+			})
+		}
+		group.Wait()
+		expect(t, c.Session(t), "SELECT priority FROM work_orders", "400")
+	})
 }
 
 func TestConcurrentTransfersNeverOverdraw(t *testing.T) {
-	const accounts = 3
-	c := sqltest.New(t)
-	c.BeforeWrite = func() error {
-		runtime.Gosched()
-		return nil
-	}
-	c.Session(t).Must("CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (0, 5), (1, 5), (2, 5)")
-	var balances [accounts]atomic.Int64
-	var group sync.WaitGroup
-	for nth := range 9 {
-		s, from, to, amount := c.Session(t), nth%accounts, (nth+1)%accounts, nth/2+1
-		group.Go(func() {
-			for range 100 {
-				debit, err := s.Run(fmt.Sprintf("BEGIN; UPDATE accounts SET balance = balance - %d WHERE id = %d AND balance >= %[1]d", amount, from))
-				if err == nil && debit.Tags[1] == "UPDATE 1" {
-					_, err = s.Run(fmt.Sprintf("UPDATE accounts SET balance = balance + %d WHERE id = %d; COMMIT", amount, to))
-					if err == nil {
-						balances[from].Add(int64(-amount))
-						balances[to].Add(int64(amount))
+	onFakeClock(t, func(t *testing.T) {
+		const accounts = 3
+		c := sqltest.New(t)
+		c.BeforeWrite = func() error {
+			runtime.Gosched()
+			return nil
+		}
+		c.Session(t).Must("CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (0, 5), (1, 5), (2, 5)")
+		var balances [accounts]atomic.Int64
+		var group sync.WaitGroup
+		for nth := range 9 {
+			s, from, to, amount := c.Session(t), nth%accounts, (nth+1)%accounts, nth/2+1
+			group.Go(func() {
+				for range 100 {
+					debit, err := s.Run(fmt.Sprintf("BEGIN; UPDATE accounts SET balance = balance - %d WHERE id = %d AND balance >= %[1]d", amount, from))
+					if err == nil && debit.Tags[1] == "UPDATE 1" {
+						_, err = s.Run(fmt.Sprintf("UPDATE accounts SET balance = balance + %d WHERE id = %d; COMMIT", amount, to))
+						if err == nil {
+							balances[from].Add(int64(-amount))
+							balances[to].Add(int64(amount))
+						}
+					}
+					lowest, readErr := s.Run("ROLLBACK; SELECT min(balance) >= 0, sum(balance) FROM accounts")
+					if err != nil && !sqlstate.Is(err, sqlstate.Conflict) || readErr != nil || lowest.String() != "t|15" {
+						t.Errorf("got %v, and then %s and %v", err, lowest, readErr)
 					}
 				}
-				lowest, readErr := s.Run("ROLLBACK; SELECT min(balance) >= 0, sum(balance) FROM accounts")
-				if err != nil && !sqlstate.Is(err, sqlstate.Conflict) || readErr != nil || lowest.String() != "t|15" {
-					t.Errorf("got %v, and then %s and %v", err, lowest, readErr)
-				}
-			}
-		})
-	}
-	group.Wait()
-	for id := range balances {
-		expect(t, c.Session(t), fmt.Sprint("SELECT balance - 5 FROM accounts WHERE id = ", id), fmt.Sprint(balances[id].Load()))
-	}
+			})
+		}
+		group.Wait()
+		for id := range balances {
+			expect(t, c.Session(t), fmt.Sprint("SELECT balance - 5 FROM accounts WHERE id = ", id), fmt.Sprint(balances[id].Load()))
+		}
+	})
 }
 
 func TestStuckCommitDoesNotHoldUpOthers(t *testing.T) {
-	const upsert = "INSERT INTO equipment VALUES ('p', 'l', 'd', 'x') ON CONFLICT (plant, line, device) DO UPDATE SET model = equipment.model || 'x'"
-	c := sqltest.New(t)
-	stuck, released := make(chan struct{}), make(chan struct{})
-	var writes atomic.Int64
-	c.BeforeWrite = func() error {
-		if writes.Add(1) == 1 {
-			close(stuck)
-			<-released
+	onFakeClock(t, func(t *testing.T) {
+		const upsert = "INSERT INTO equipment VALUES ('p', 'l', 'd', 'x') ON CONFLICT (plant, line, device) DO UPDATE SET model = equipment.model || 'x'"
+		c := sqltest.New(t)
+		stuck, released := make(chan struct{}), make(chan struct{})
+		var writes atomic.Int64
+		c.BeforeWrite = func() error {
+			if writes.Add(1) == 1 {
+				close(stuck)
+				<-released
+			}
+			return nil
 		}
-		return nil
-	}
-	var group sync.WaitGroup
-	first := c.Session(t)
-	group.Go(func() { _, _ = first.Run(upsert) })
-	<-stuck
-	c.Session(t).Must(upsert)
-	close(released)
-	group.Wait()
-	expect(t, first, "SELECT model FROM equipment", "xx")
+		var group sync.WaitGroup
+		first := c.Session(t)
+		group.Go(func() { _, _ = first.Run(upsert) })
+		<-stuck
+		c.Session(t).Must(upsert)
+		close(released)
+		group.Wait()
+		expect(t, first, "SELECT model FROM equipment", "xx")
+	})
 }
 
 func TestClockReads(t *testing.T) {

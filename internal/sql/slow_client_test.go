@@ -41,15 +41,17 @@ func (c *slowClient) Write(row []byte) (int, error) {
 }
 
 func TestATimeoutEndsAStatementThatIsSendingItsLastRows(t *testing.T) {
-	c := sqltest.New(t)
-	for _, text := range []string{"FETCH 5 FROM c", "SELECT generate_series(1, 9)", "COPY (SELECT generate_series(1, 9)) TO STDOUT"} {
-		client := &slowClient{session: c.Session(t)}
-		client.session.Must("DECLARE c CURSOR WITH HOLD FOR SELECT generate_series(1, 9); SET statement_timeout = '50ms'")
-		err := client.session.Session.Run(t.Context(), text, client)
-		if err == nil || sqlstate.From(err).Message != "canceling statement due to statement timeout" || client.writes > 1 {
-			t.Errorf("%s ended with %v, after %d writes", text, err, client.writes)
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		for _, text := range []string{"FETCH 5 FROM c", "SELECT generate_series(1, 9)", "COPY (SELECT generate_series(1, 9)) TO STDOUT"} {
+			client := &slowClient{session: c.Session(t)}
+			client.session.Must("DECLARE c CURSOR WITH HOLD FOR SELECT generate_series(1, 9); SET statement_timeout = '50ms'")
+			err := client.session.Session.Run(t.Context(), text, client)
+			if err == nil || sqlstate.From(err).Message != "canceling statement due to statement timeout" || client.writes > 1 {
+				t.Errorf("%s ended with %v, after %d writes", text, err, client.writes)
+			}
 		}
-	}
+	})
 }
 
 // lateCanceler cancels its statement as it takes rows, and takes them all the same.

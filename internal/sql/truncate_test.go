@@ -13,10 +13,12 @@ func eachKindOfTable(t *testing.T, test func(t *testing.T, c *sqltest.Cluster, s
 		"rows": "id int, plant text DEFAULT 'p', line text DEFAULT 'l', device text DEFAULT 'd', PRIMARY KEY (plant, line, device, id)",
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := sqltest.New(t)
-			s := c.Session(t)
-			s.Must("CREATE TABLE t (" + columns + ")")
-			test(t, c, s, c.Session(t))
+			onFakeClock(t, func(t *testing.T) {
+				c := sqltest.New(t)
+				s := c.Session(t)
+				s.Must("CREATE TABLE t (" + columns + ")")
+				test(t, c, s, c.Session(t))
+			})
 		})
 	}
 }

@@ -25,20 +25,15 @@ func (w *waitNoter) Save(ctx context.Context, _ []backend.Mutation, by backend.A
 }
 
 func TestWaitingForAnothersChangeOfASequenceCountsTowardTheDeadline(t *testing.T) {
-	c, node := newCounter(&catalog.Sequence{Start: 1, Increment: 1}), new(waitNoter)
-	// A crowded machine may start the wait late, but not every time.
-	for held := 100 * time.Millisecond; held < 10*time.Second; held *= 4 {
-		request := backend.Afresh(t.Context())
+	synctest.Test(t, func(t *testing.T) {
+		const held = 100 * time.Millisecond
+		c, node := newCounter(&catalog.Sequence{Start: 1, Increment: 1}), new(waitNoter)
 		c.saving.Lock()
 		time.AfterFunc(held, c.saving.Unlock)
-		if _, err := c.take(request, node, 1); err != nil {
-			t.Fatal(err)
+		if _, err := c.take(backend.Afresh(t.Context()), node, 1); err != nil || node.waited <= held/2 {
+			t.Errorf("the change began as if its request had waited %v, and gave %v", node.waited, err)
 		}
-		if node.waited > held/2 {
-			return
-		}
-	}
-	t.Errorf("the change began as if its request had waited %v", node.waited)
+	})
 }
 
 // stalled is a cluster that saves nothing until its request ends.
