@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -101,9 +102,19 @@ func (c *liveCluster) atLeader(operation func(*Host) error) {
 	c.t.Fatal(err)
 }
 
+// change makes a change once. One that a stalled disk has left in doubt is no longer valid if it has happened.
 func (c *liveCluster) change(id topology.RangeID, change Change) {
 	c.t.Helper()
-	c.atLeader(func(h *Host) error { return h.Change(c.t.Context(), id, change) })
+	inDoubt := false
+	c.atLeader(func(h *Host) error {
+		err := h.Change(c.t.Context(), id, change)
+		refusal, refused := errors.AsType[*Refusal](err)
+		if inDoubt && refused && refusal.Reason == Invalid {
+			return nil
+		}
+		inDoubt = inDoubt || !refused
+		return err
+	})
 }
 
 // Readers on their own goroutines must never find data whose range has ended,
