@@ -109,7 +109,8 @@ func (b *brokerage) subscribe(i int) (err error) {
 func (b *brokerage) tell(i, d int, value int64) error {
 	plant, line, device := b.Fleet.Key(d)
 	format, at := messageFormats[i%len(messageFormats)], b.Began.UnixMicro()+b.Now().Microseconds()
-	body := fmt.Sprintf(`{"ts": %d, "n": %d, "s": "t%[2]d"}`, at, value)
+	// Changing text under most other keys would be taken for the name of a device.
+	body := fmt.Sprintf(`{"ts": %d, "n": %d, "message": "t%[2]d"}`, at, value)
 	if format == "line" {
 		body = fmt.Sprintf(`%s n=%d,s="t%[2]d" %d000`, b.Named("@published"), value, at)
 	}
