@@ -381,6 +381,67 @@ func TestACommitThatAnOutageCutsShortDoesNotWaitToGiveUpItsLocks(t *testing.T) {
 	})
 }
 
+// leaderless is a node whose meta range stops answering. It ends each change by the router's deadline.
+type leaderless struct {
+	*sqltest.Cluster
+	down atomic.Bool
+	// slow is how long each snapshot keeps its request waiting.
+	slow time.Duration
+}
+
+func (c *leaderless) Snapshot(ctx context.Context) (backend.Snapshot, error) {
+	time.Sleep(c.slow)
+	deadline.Of(ctx).NoteWait(c.slow)
+	return c.Cluster.Snapshot(ctx)
+}
+
+func (c *leaderless) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	const step = 10 * time.Millisecond
+	for limit := deadline.Of(ctx); !limit.Ended(); limit.NoteWait(step) {
+		if time.Sleep(step); !c.down.Load() {
+			return c.Cluster.ChangeCatalog(ctx, edit)
+		}
+	}
+	return deadline.OutOfTime()
+}
+
+func TestAnAdvisoryLockSharesTheDeadlineOfItsStatement(t *testing.T) {
+	for _, lock := range []string{"pg_advisory_lock", "pg_try_advisory_lock", "pg_advisory_xact_lock", "pg_try_advisory_xact_lock"} {
+		onFakeClock(t, func(t *testing.T) {
+			c := sqltest.New(t)
+			node := &leaderless{Cluster: c, slow: 1200 * time.Millisecond}
+			c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
+			s, began := c.Session(t), time.Now()
+			node.down.Store(true)
+			defer node.down.Store(false)
+			_, err := s.Run("SELECT " + lock + "(1)")
+			if took := time.Since(began); !sqlstate.Is(err, sqlstate.Overloaded) || took > backend.RefusalLimit {
+				t.Errorf("after %v %s got %v", took, lock, err)
+			}
+		})
+	}
+}
+
+func TestAnAdvisoryLockHasANewDeadlineAfterItsWaitForAnotherSession(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		node := &leaderless{Cluster: c, slow: 1200 * time.Millisecond}
+		c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
+		holder, waiter := c.Session(t), c.Session(t)
+		holder.Must("SELECT pg_advisory_lock(1)")
+		taken := make(chan error)
+		go func() {
+			_, err := waiter.Run("SELECT pg_advisory_xact_lock(1)")
+			taken <- err
+		}()
+		time.Sleep(2 * backend.RefusalLimit)
+		holder.Must("SELECT pg_advisory_unlock(1)")
+		if err := <-taken; err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestAStatementsDeadlineRunsWhileItWaitsInLine(t *testing.T) {
 	c := sqltest.New(t)
 	node := heldUp{c, new([]time.Duration)}

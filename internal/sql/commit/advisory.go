@@ -22,8 +22,9 @@ var errClaimed = errors.New("another session has the subject")
 // Take claims a subject, and reports whether it has. With waits, only an error keeps it from that. change stores an edit of the catalog.
 func (e *Committer) Take(ctx context.Context, claim *Claim, subject catalog.Subject, waits bool, change func(context.Context, func(*catalog.Catalog) error) error) (bool, error) {
 	subjects := []catalog.Subject{subject}
-	for {
-		err := change(backend.Afresh(ctx), func(c *catalog.Catalog) error {
+	// Only the time spent waiting for another session does not count toward the request's deadline.
+	for attempt := ctx; ; attempt = backend.Afresh(ctx) {
+		err := change(attempt, func(c *catalog.Catalog) error {
 			if c.Claimed(claim.work.Pending.Holder(), subjects) != "" {
 				return errClaimed
 			}
