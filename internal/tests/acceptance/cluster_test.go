@@ -64,16 +64,16 @@ func runLocal(t *testing.T, dir string, flags ...string) *cluster {
 }
 
 // basePort keeps the ports of ten nodes from other tests, also while their cluster is stopped.
-func basePort(t *testing.T) string {
+func basePort(t *testing.T) int {
 	first, release, err := local.ClaimPorts(30)
 	check(t, err)
 	t.Cleanup(release)
-	return fmt.Sprint(first)
+	return first
 }
 
 func runLocalOf(t *testing.T, program, dir string, flags ...string) *cluster {
 	t.Helper()
-	c := &cluster{process: exec.Command(program, append([]string{"local", "--dir", dir, "--base-port", basePort(t)}, flags...)...)}
+	c := &cluster{process: exec.Command(program, append([]string{"local", "--dir", dir, "--base-port", fmt.Sprint(basePort(t))}, flags...)...)}
 	c.process.Stderr = t.Output()
 	output, err := c.process.StdoutPipe()
 	check(t, err)

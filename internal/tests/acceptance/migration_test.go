@@ -3,6 +3,7 @@ package acceptance
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,13 +14,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/system/loopback"
 	"shoal/internal/tests/tier"
 	"shoal/internal/tools/cli/clitest"
 )
 
 // runFor starts a cluster, and kills all its processes after a time. It reports whether the cluster was ready by then.
-func runFor(t *testing.T, dir string, life time.Duration) (ready bool) {
-	process := exec.Command(clitest.Program(t), "local", "--dir", dir, "--base-port", basePort(t), "--nodes", "4")
+func runFor(t *testing.T, dir string, firstPort int, life time.Duration) (ready bool) {
+	const nodes, portsPerNode = 4, 3
+	process := exec.Command(clitest.Program(t), "local", "--dir", dir, "--base-port", fmt.Sprint(firstPort), "--nodes", fmt.Sprint(nodes))
 	process.Stderr, process.SysProcAttr = t.Output(), &syscall.SysProcAttr{Setpgid: true}
 	output, err := process.StdoutPipe()
 	check(t, err)
@@ -33,6 +36,10 @@ func runFor(t *testing.T, dir string, life time.Duration) (ready bool) {
 	_ = kill()
 	_ = process.Wait() // It was killed.
 	eventually(t, func() error { return checkUnlocked(dir) })
+	// A process that is ending gives up its locks before its listeners.
+	for port := range nodes * portsPerNode {
+		loopback.AwaitClosed(t, fmt.Sprint("127.0.0.1:", firstPort+port))
+	}
 	return ready
 }
 
@@ -54,8 +61,8 @@ func TestAMigrationThatIsKilledAgainAndAgainLosesNothing(t *testing.T) {
 	t.Setenv("SHOAL_TRUST_FILES", "true") // The files are copies.
 	for _, r := range releases {
 		t.Run(string(r), func(t *testing.T) {
-			dir, kills := r.unpack(t, "killed"), 0
-			for life := 100 * time.Millisecond; !runFor(t, dir, life) && !t.Failed(); life += life / 3 {
+			dir, firstPort, kills := r.unpack(t, "killed"), basePort(t), 0
+			for life := 100 * time.Millisecond; !runFor(t, dir, firstPort, life) && !t.Failed(); life += life / 3 {
 				if kills++; life > time.Minute {
 					t.Fatal("the migration does not end")
 				}
