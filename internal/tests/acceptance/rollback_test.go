@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"net"
 	"os"
 	"os/exec"
@@ -17,6 +16,7 @@ import (
 	"time"
 
 	"shoal/internal/tests/tier"
+	"shoal/internal/tools/torture/runner"
 )
 
 const (
@@ -80,12 +80,11 @@ func (c *cluster) snapshotVolume(t *testing.T, node int) (revert func()) {
 	t.Helper()
 	pid, dir := c.Nodes[node].PID, c.Nodes[node].Dir
 	check(t, syscall.Kill(pid, syscall.SIGSTOP))
-	var image map[string][]byte
-	// A write that was under way may still land.
-	for settled := false; !settled; time.Sleep(100 * time.Millisecond) {
-		again := readFiles(t, dir)
-		settled, image = maps.EqualFunc(image, again, bytes.Equal), again
-	}
+	handle, err := os.FindProcess(pid)
+	check(t, err)
+	// Until its last thread has stopped, a file may change or go.
+	check(t, (&runner.Process{Process: handle}).AwaitObeyed(syscall.SIGSTOP, time.Minute))
+	image := readFiles(t, dir)
 	check(t, syscall.Kill(pid, syscall.SIGCONT))
 	return func() {
 		present := readFiles(t, dir)
