@@ -20,7 +20,6 @@ import (
 func TestWritesDeletionsAndReadersRace(t *testing.T) {
 	for _, backfills := range []bool{false, true} {
 		t.Run(fmt.Sprint("backfills ", backfills), func(t *testing.T) {
-			t.Parallel()
 			seed := rand.Uint64()
 			t.Log("seed", seed)
 			r := &deletionRace{t: t, backfills: backfills}
@@ -69,12 +68,22 @@ func (r *deletionRace) write(conn *pgx.Conn, random *rand.Rand) {
 			fmt.Fprintf(&lines, "p,l,d,%c,%s,%d\n", 'a'+i/3, time.Unix(int64(3*n+i%3), 0).UTC().Format(time.RFC3339), n)
 		}
 		statement := fmt.Sprintf("COPY readings (plant, line, device, sensor, ts, value) FROM STDIN (FORMAT csv, BACKFILL %t)", r.backfills)
-		if _, err := conn.PgConn().CopyFrom(r.t.Context(), strings.NewReader(lines.String()), statement); err != nil {
+		if err := resendIfStarved(func() error {
+			_, err := conn.PgConn().CopyFrom(r.t.Context(), strings.NewReader(lines.String()), statement)
+			return err
+		}); err != nil {
 			r.t.Error(err)
 			return
 		}
 		r.acknowledged.Add(1)
 	}
+}
+
+func deleteOfDevice(t *testing.T, conn *pgx.Conn, table, condition string) error {
+	return resendIfStarved(func() error {
+		_, err := conn.Exec(t.Context(), "DELETE FROM "+table+" WHERE plant = 'p' AND line = 'l' AND device = 'd' AND "+condition)
+		return err
+	})
 }
 
 func (r *deletionRace) deleteSome(conn *pgx.Conn, random *rand.Rand) {
@@ -85,7 +94,7 @@ func (r *deletionRace) deleteSome(conn *pgx.Conn, random *rand.Rand) {
 			condition = fmt.Sprint("value = ", n)
 			r.doomed[n].Store(true)
 		}
-		if _, err := conn.Exec(r.t.Context(), "DELETE FROM readings WHERE plant = 'p' AND line = 'l' AND device = 'd' AND "+condition); err != nil {
+		if err := deleteOfDevice(r.t, conn, "readings", condition); err != nil {
 			r.t.Error(err)
 			return
 		}
@@ -104,8 +113,12 @@ func (r *deletionRace) check(conn *pgx.Conn) {
 	due := int(r.acknowledged.Load())
 	var shown [raceRequests]int
 	var n, count int
-	rows, _ := conn.Query(r.t.Context(), "SELECT value::int, count(*) FROM readings WHERE plant = 'p' AND line = 'l' AND device = 'd' AND value >= 0 GROUP BY 1")
-	if _, err := pgx.ForEachRow(rows, []any{&n, &count}, func() error { shown[n], due = count, max(due, n); return nil }); err != nil {
+	if err := resendIfStarved(func() error {
+		clear(shown[:])
+		rows, _ := conn.Query(r.t.Context(), "SELECT value::int, count(*) FROM readings WHERE plant = 'p' AND line = 'l' AND device = 'd' AND value >= 0 GROUP BY 1")
+		_, err := pgx.ForEachRow(rows, []any{&n, &count}, func() error { shown[n], due = count, max(due, n); return nil })
+		return err
+	}); err != nil {
 		r.t.Error(err)
 		return
 	}
@@ -133,7 +146,9 @@ func TestALongDeviceIsSavedWholeBesideDeletions(t *testing.T) {
 		sent <- err
 	}()
 	for n := 1; len(sent) == 0; n++ {
-		run(t, admin, fmt.Sprintf("DELETE FROM text_readings WHERE plant = 'p' AND line = 'l' AND device = 'd' AND sensor = 's' AND ts = to_timestamp(%d)", -n))
+		if err := deleteOfDevice(t, admin, "text_readings", fmt.Sprintf("sensor = 's' AND ts = to_timestamp(%d)", -n)); err != nil {
+			t.Error(err)
+		}
 		expect(t, admin, "SELECT count(*) % 3000 FROM text_readings WHERE ts > to_timestamp(0)", "[0]")
 	}
 	if err := <-sent; err != nil {

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tests/tier"
 )
@@ -25,12 +27,27 @@ func run(t *testing.T, conn *pgx.Conn, statements ...string) {
 	}
 }
 
+// resendIfStarved sends a statement that is safe to repeat. It does so again, twice at most, if that
+// ran out of time while this process went without the CPU.
+func resendIfStarved(send func() error) (err error) {
+	for range 3 {
+		if !nodetest.Stalled(func() { err = send() }) || err == nil || !strings.Contains(err.Error(), backend.OutOfTime().Message) {
+			break
+		}
+	}
+	return err
+}
+
 func expect(t *testing.T, conn *pgx.Conn, query string, want ...string) {
 	t.Helper()
-	rows, _ := conn.Query(t.Context(), query)
-	got, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (string, error) {
-		values, err := row.Values()
-		return fmt.Sprint(values), err
+	var got []string
+	err := resendIfStarved(func() (err error) {
+		rows, _ := conn.Query(t.Context(), query)
+		got, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (string, error) {
+			values, err := row.Values()
+			return fmt.Sprint(values), err
+		})
+		return err
 	})
 	if err != nil || !slices.Equal(got, want) {
 		t.Errorf("%s\ngave %v and %v, want %v", query, got, err, want)
