@@ -79,7 +79,8 @@ func TestAnExactRepeatAmongFineTimesIsStoredOnce(t *testing.T) {
 func TestRetentionBelongsToATableAndCanBeUndone(t *testing.T) {
 	const counts = "SELECT (SELECT count(*) FROM readings), (SELECT count(*) FROM text_readings), (SELECT count(*) FROM calibrations), (SELECT count(*) FROM rejected_readings)"
 	const old = " VALUES ('p', 'l', 'd', 's', now() - interval '90 days', '1')"
-	runKeptSteps(t, nodetest.Start(t, 1).Connect(0), []keptStep{
+	c := nodetest.Start(t, 1)
+	runKeptSteps(t, c.Connect(0), []keptStep{
 		{"CREATE TABLE calibrations (LIKE readings INCLUDING ALL)", "", ""},
 		{"INSERT INTO readings" + old + "; INSERT INTO text_readings" + old + "; INSERT INTO calibrations" + old, "", ""},
 		{"INSERT INTO rejected_readings VALUES ('p', 'l', 'd', 's', now(), 1, 'late', now() - interval '90 days')", "", ""},
@@ -102,8 +103,9 @@ func TestRetentionBelongsToATableAndCanBeUndone(t *testing.T) {
 		{"SELECT shoal.free_expired('readings') < now() - interval '29 days'", "", "t"},
 		{"ALTER SYSTEM RESET ALL", "", ""},
 		{counts, "", "0 0 1 1"},
-		{"SELECT pg_sleep(1); SELECT count(*) FROM shoal.events WHERE kind = 'retention'", "", "5"},
 	})
+	c.Await(0, "t", "SELECT count(*) >= 5 FROM shoal.events WHERE kind = 'retention'")
+	runKeptSteps(t, c.Connect(0), []keptStep{{"SELECT pg_sleep(1); SELECT count(*) FROM shoal.events WHERE kind = 'retention'", "", "5"}})
 }
 
 // The rows that are rejected again must never have gone: they keep the time at which they first came.

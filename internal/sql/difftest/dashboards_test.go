@@ -57,12 +57,12 @@ func stopClock(text string, at time.Time) string {
 	return strings.NewReplacer("now()", now, "NOW()", now, "CURRENT_TIMESTAMP", now).Replace(text)
 }
 
-// The readings are recent and each query is repeated, so that it comes to use the time index and what a line keeps.
+// The queries ask for the newest readings and each is repeated, so that it comes to use the time index and what a line keeps.
 func TestDashboardsMatchPostgres(t *testing.T) {
 	if !*live {
 		t.Skip("needs -postgres")
 	}
-	end := time.Now().UTC().Truncate(time.Minute).Add(-7 * time.Second)
+	end := time.Date(2024, time.April, 1, 10, 7, 53, 0, time.UTC)
 	read := func(name string) string {
 		file, err := os.ReadFile("../exec/testdata/" + name)
 		must(t, err)
