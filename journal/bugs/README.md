@@ -64,7 +64,9 @@ The layers are [the architecture's](../../docs/internals/architecture.md#package
 - [A position was taken for other plants](a-position-was-taken-for-other-plants.md)
 - [A saved report showed other plants to a limited user](a-report-table-showed-other-plants.md)
 - [A script for another database deleted the real rows](another-database-reached-the-real-rows.md)
+- [An advisory lock was refused late](an-advisory-lock-was-refused-late.md)
 - [An INSERT in a transaction counted a reading that was already late](a-transaction-counted-a-late-reading.md)
+- [Building an index waits through an outage](building-an-index-waits-through-an-outage.md)
 - [Freeing and backfilling ignored the search path](freeing-and-backfilling-ignored-the-search-path.md)
 - [`ILIKE`, `upper` and `lower` knew only ASCII](letters-were-only-those-of-ascii.md)
 - [`interpolate` invented a spike in the first bucket](interpolate-invented-a-spike.md)
@@ -110,6 +112,7 @@ The layers are [the architecture's](../../docs/internals/architecture.md#package
 - [A time of now put a message in doubt](a-time-of-now-put-a-message-in-doubt.md)
 - [A value beside a failure was good](a-value-beside-a-failure-was-good.md)
 - [An unknown word merged devices](an-unknown-word-merged-devices.md)
+- [Kafka's readings with no time can still merge, swap or double](kafka-readings-with-no-time-can-merge-swap-or-double.md)
 - [Nested ids and some SenML packs were misread](nested-ids-and-senml-packs-were-misread.md)
 - [`shoal mqtt` said "0 missed", left a busy broker, and read a packet of any size](mqtt-claimed-none-missed-and-left-a-busy-broker.md)
 - [The queue of 0.4.0's subscriber was stored twice](mqtt-doubled-the-queue-of-an-unknown-session.md)
