@@ -42,7 +42,7 @@ func (t Target) Connect(ctx context.Context, nth int) (*pgx.Conn, error) {
 	attempts, decided := make(chan attempt), make(chan struct{})
 	defer close(decided)
 	try := func(url string) {
-		once, cancel := context.WithTimeout(ctx, connectTimeout)
+		once, cancel := wait.WithTimeout(ctx, connectTimeout)
 		defer cancel()
 		connection, err := connect(once, url)
 		select {
