@@ -111,16 +111,17 @@ func (n *Node) isBehind(r replica.RangeStatus) bool {
 	return r.Suspect && own.Role.Votes() || r.Lost || r.CatchingUp || r.LastIndex > r.Applied+maxReadyLag || n.isAwaitedBy(r.Range)
 }
 
-// isAwaitedBy reports whether a range is short of voters until this node's learner has caught up.
+// isAwaitedBy reports whether a range is short of voters until this node's learner has been promoted.
+// A joint configuration still needs a majority of the earlier voters.
 func (n *Node) isAwaitedBy(r *topology.Range) bool {
 	voters := 0
 	for _, member := range r.Replicas {
-		if member.Role.Votes() {
+		if member.Role.Votes() && member.Role != topology.IncomingVoter {
 			voters++
 		}
 	}
 	own, listed := r.ReplicaOn(n.ID())
-	return listed && own.Role == topology.Learner && voters < backend.WantedVoters
+	return listed && (own.Role == topology.Learner || own.Role == topology.IncomingVoter) && voters < backend.WantedVoters
 }
 
 // unavailableRanges returns those that this node holds, and in which it knows of no leader or suspects a majority.

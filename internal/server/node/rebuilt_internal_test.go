@@ -17,3 +17,16 @@ func TestADemotedNodeIsNotReadyDuringAnElectionOfTheRangeThatItLeftShort(t *test
 		t.Error("it waits for a range that has no majority")
 	}
 }
+
+func TestADemotedNodeIsNotReadyHalfwayThroughItsPromotion(t *testing.T) {
+	n := &Node{identity: identity{Node: 3}}
+	for role, awaited := range map[topology.Role]bool{topology.Learner: true, topology.IncomingVoter: true, topology.Voter: false} {
+		r := &topology.Range{ID: 3, Replicas: []topology.Replica{{Node: 1, Role: topology.Voter}, {Node: 2, Role: topology.Voter}, {Node: 3, Role: role}}}
+		if n.isAwaitedBy(r) != awaited {
+			t.Errorf("with the role %v beside two voters, awaited is not %t", role, awaited)
+		}
+		if r.Replicas = append(r.Replicas, topology.Replica{Node: 4, Role: topology.OutgoingVoter}); n.isAwaitedBy(r) {
+			t.Errorf("with the role %v, it waits for a mere move", role)
+		}
+	}
+}

@@ -131,7 +131,7 @@ func TestANewReplicaNeedsRoomToSaveItsRecentReadingsAgain(t *testing.T) {
 
 func TestFullDisksDoNotKeepARollupFromLettingReadingsGo(t *testing.T) {
 	s := startSessions(t, 1)
-	s.must(s.admin, "INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(60 * i), i FROM generate_series(1, 5000) i")
+	s.Await(0, "", "INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(60 * i), i FROM generate_series(1, 5000) i")
 	s.must(s.admin, "CREATE MATERIALIZED VIEW hourly WITH (timescaledb.continuous) AS SELECT time_bucket('1 hour', ts), count(*) FROM readings GROUP BY 1")
 	s.SetFreeDisk(0, 1)
 	s.await(s.admin, "disk full", "SELECT problem FROM shoal.nodes")

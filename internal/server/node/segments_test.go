@@ -101,10 +101,8 @@ func TestADrainedNodeHandsOverItsSegments(t *testing.T) {
 	c.AwaitReplication()
 	drained := -1
 	for device := 0; drained < 1; device++ {
-		if _, err := c.Connect(0).Exec(t.Context(), fmt.Sprintf(`INSERT INTO readings (plant, line, device, sensor, ts, value)
-			SELECT 'p', 'l', 'd%d', 's', timestamptz '2024-01-01' + n * interval '1 s', random() FROM generate_series(1, 50000) n`, device)); err != nil {
-			t.Fatal(err)
-		}
+		c.Await(0, "", fmt.Sprintf(`INSERT INTO readings (plant, line, device, sensor, ts, value)
+			SELECT 'p', 'l', 'd%d', 's', timestamptz '2024-01-01' + n * interval '1 s', sin(n) FROM generate_series(1, 50000) n`, device))
 		drained = slices.IndexFunc([]int{0, 1, 2, 3}, func(slot int) bool { return slot > 0 && len(c.SegmentCopies(slot)) > 0 })
 	}
 	if _, err := c.Connect(0).Exec(t.Context(), "SELECT shoal.drain($1)", int64(c.Node(drained).ID())); err != nil {
