@@ -98,17 +98,22 @@ func (en *env) proposeEncoded(ctx context.Context, id topology.RangeID, floor to
 }
 
 func (en *env) write(ctx context.Context, p replica.Proposal) error {
+	_, err := en.writeStamped(ctx, p)
+	return err
+}
+
+func (en *env) writeStamped(ctx context.Context, p replica.Proposal) (topology.Stamp, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, encoded, err := en.replicas.Host.Write(ctx, p)
+	stamp, encoded, err := en.replicas.Host.Write(ctx, p)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	result, err := command.DecodeResult(encoded)
 	if err == nil && result.Status != command.Done {
 		err = errNoEffect
 	}
-	return err
+	return stamp, err
 }
 
 // Now implements serve.Sealer.

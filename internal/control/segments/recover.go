@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/replication/replica"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
@@ -137,5 +138,12 @@ func (s *Service) giveUp(ctx context.Context, r led, lost []sealed.Entry) error 
 	if err != nil {
 		return err
 	}
-	return r.data.GiveUp(ctx, gone, stamp, func(c []byte) error { return s.proposeEncoded(ctx, r.ID, stamp, r.Span, c) })
+	return r.data.GiveUp(ctx, gone, stamp, func(c []byte) error {
+		written, err := s.writeStamped(ctx, replica.Proposal{Range: r.ID, Floor: stamp, Command: c, Span: r.Span})
+		if err != nil {
+			return err
+		}
+		// A command's stamp may be ahead of the clock, and until then queries would not see its deletions.
+		return s.replicas.Await(ctx, written)
+	})
 }

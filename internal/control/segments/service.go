@@ -126,6 +126,8 @@ type Replicas struct {
 	Host *replica.Host
 	// Stamp reads the clock.
 	Stamp func(context.Context) (topology.Stamp, error)
+	// Await returns once the clock has reached a stamp.
+	Await func(context.Context, topology.Stamp) error
 	// Readable appends the replicas and read replicas that the node has of a span.
 	Readable func(keys.Span, []*replica.Local) []*replica.Local
 	// Ranges lists the cluster's.

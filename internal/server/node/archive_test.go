@@ -133,9 +133,18 @@ func TestABucketThatStallsFailsOnlyTheReadsThatNeedIt(t *testing.T) {
 	a.awaitMoved()
 	a.server.SetFaults(s3test.Always(s3test.Stall))
 	a.EmptyCaches()
-	if _, err := a.Connect(0).Exec(t.Context(), readHistory); client.Code(err) != sqlstate.Unavailable || !strings.Contains(err.Error(), "archive") {
-		t.Fatalf("a read of old history gives %v", err)
-	}
+	connection := a.Connect(0)
+	// A node that lacked the CPU may not have heard that the read waits for the bucket.
+	a.Eventually(func(ctx context.Context) error {
+		var err error
+		stalled := nodetest.Stalled(func() { _, err = connection.Exec(ctx, readHistory) })
+		if stalled && client.Code(err) == sqlstate.Overloaded {
+			return err
+		} else if client.Code(err) != sqlstate.Unavailable || !strings.Contains(err.Error(), "archive") {
+			t.Fatalf("a read of old history gives %v", err)
+		}
+		return nil
+	})
 	a.Await(0, "", "INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)")
 	a.Await(1, "1", readHistory+" AND ts > now() - interval '1 day'")
 	a.Await(0, "t", "SELECT bool_or(problem LIKE '%cannot use the bucket%') FROM shoal.segments")

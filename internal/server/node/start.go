@@ -76,6 +76,7 @@ func (n *Node) start(ctx context.Context) error {
 	n.startRouting(meter)
 	n.segments.Serve(segments.Replicas{
 		Host: n.host, Readable: n.readReplicas.Overlapping, Ranges: n.balancer.Ranges,
+		Await: n.clock.Await,
 		Stamp: func(ctx context.Context) (topology.Stamp, error) {
 			snapshot, err := n.router.Snapshot(ctx)
 			return snapshot.Stamp, err
