@@ -270,29 +270,33 @@ func waitInVain(t *testing.T, c *sqltest.Cluster, f *follower, act func()) (*sql
 }
 
 func TestAWaitEndsWithAChangeAtWhoseSnapshotTheRestOfTheQueryRuns(t *testing.T) {
-	c := sqltest.New(t)
-	s := c.Session(t)
-	s.Must(ordersWithFeed)
-	f := follow(t, c.Session(t), "orders", ", wait => '1 ms'")
-	same(t, "", f.next())
-	f.call = "SELECT diff, id, model FROM shoal.changes('orders', %s, '1 hour') LEFT JOIN equipment USING (plant, line, device)"
-	result, err := waitInVain(t, c, f, func() {
-		s.Must("INSERT INTO equipment (plant, line, device, model) VALUES ('p1', 'l', 'd', 'press')")
-		s.Must("DELETE FROM orders WHERE id = 1")
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		s := c.Session(t)
+		s.Must(ordersWithFeed)
+		f := follow(t, c.Session(t), "orders", ", wait => '1 ms'")
+		same(t, "", f.next())
+		f.call = "SELECT diff, id, model FROM shoal.changes('orders', %s, '1 hour') LEFT JOIN equipment USING (plant, line, device)"
+		result, err := waitInVain(t, c, f, func() {
+			s.Must("INSERT INTO equipment (plant, line, device, model) VALUES ('p1', 'l', 'd', 'press')")
+			s.Must("DELETE FROM orders WHERE id = 1")
+		})
+		noError(t, err)
+		same(t, "-1|1|press", result.String())
 	})
-	noError(t, err)
-	same(t, "-1|1|press", result.String())
 }
 
 func TestAWaitingReaderLosesRevokedRights(t *testing.T) {
-	c := sqltest.New(t)
-	s := c.Session(t)
-	s.Must(ordersWithFeed + "; CREATE USER ann PASSWORD 'a long password' IN ROLE read")
-	_, err := waitInVain(t, c, follow(t, c.SessionOf(t, "ann"), "orders", ", wait => '1 hour'"), func() {
-		s.Must("SELECT shoal.limit_to_plants('ann', '{p2}')")
-		s.Must("DELETE FROM orders")
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		s := c.Session(t)
+		s.Must(ordersWithFeed + "; CREATE USER ann PASSWORD 'a long password' IN ROLE read")
+		_, err := waitInVain(t, c, follow(t, c.SessionOf(t, "ann"), "orders", ", wait => '1 hour'"), func() {
+			s.Must("SELECT shoal.limit_to_plants('ann', '{p2}')")
+			s.Must("DELETE FROM orders")
+		})
+		expectCode(t, err, pgerrcode.InsufficientPrivilege)
 	})
-	expectCode(t, err, pgerrcode.InsufficientPrivilege)
 }
 
 func TestAPositionEndsWhenItsFeedMayHaveMissedAChange(t *testing.T) {
@@ -312,27 +316,29 @@ func TestAPositionEndsWhenItsFeedMayHaveMissedAChange(t *testing.T) {
 }
 
 func TestAPositionThatARestartHasPutInDoubtIsRefused(t *testing.T) {
-	for _, wait := range []string{"", ", wait => '1 ms'"} {
-		c := sqltest.New(t)
-		s := c.Session(t)
-		s.Must(ordersWithFeed + "; ALTER TABLE equipment SET (changes = '1h')")
-		earlier, untouched := follow(t, s, "orders", wait), follow(t, s, "equipment", wait)
-		before, err := c.Snapshot(t.Context())
-		noError(t, err)
-		s.Must("DELETE FROM orders WHERE id = 1")
-		during := follow(t, s, "orders", wait)
-		during.next()
-		untouched.next()
-		s.Must("INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)")
-		c.Doubt(before.Stamp, before.Stamp+1)
+	onFakeClock(t, func(t *testing.T) {
+		for _, wait := range []string{"", ", wait => '1 ms'"} {
+			c := sqltest.New(t)
+			s := c.Session(t)
+			s.Must(ordersWithFeed + "; ALTER TABLE equipment SET (changes = '1h')")
+			earlier, untouched := follow(t, s, "orders", wait), follow(t, s, "equipment", wait)
+			before, err := c.Snapshot(t.Context())
+			noError(t, err)
+			s.Must("DELETE FROM orders WHERE id = 1")
+			during := follow(t, s, "orders", wait)
+			during.next()
+			untouched.next()
+			s.Must("INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)")
+			c.Doubt(before.Stamp, before.Stamp+1)
 
-		_, err = during.try()
-		expectMessage(t, err, "restarted", "a position of that moment")
-		same(t, "", untouched.next())
-		same(t, "-1|p1|l|d|1|open", earlier.next())
-		// That change's position is from a later read.
-		same(t, "", earlier.next())
-	}
+			_, err = during.try()
+			expectMessage(t, err, "restarted", "a position of that moment")
+			same(t, "", untouched.next())
+			same(t, "-1|p1|l|d|1|open", earlier.next())
+			// That change's position is from a later read.
+			same(t, "", earlier.next())
+		}
+	})
 }
 
 func TestAReaderCanStartFromNow(t *testing.T) {
@@ -429,24 +435,26 @@ func (p *pipe) Flush() error {
 }
 
 func TestACopyFollowsAFeed(t *testing.T) {
-	c := sqltest.New(t)
-	s := c.Session(t)
-	s.Must(ordersWithFeed)
-	ctx, cancel := context.WithCancel(t.Context())
-	p, ended, copier := &pipe{flushed: make(chan string), ctx: ctx}, make(chan error), c.Session(t)
-	go func() {
-		ended <- copier.Session.Run(ctx, "COPY (SELECT diff, id FROM shoal.changes('orders', plant => 'p1', follow => true, wait => '1h')) TO STDOUT (FORMAT csv)", p)
-	}()
-	same(t, "1,1\n0,\n", <-p.flushed)
-	s.Must("DELETE FROM orders")
-	same(t, "-1,1\n", <-p.flushed)
-	s.Must("INSERT INTO orders VALUES ('p1', 'l', 'd', 3, 'open')")
-	same(t, "1,3\n", <-p.flushed)
-	cancel()
-	err := <-ended
-	if !errors.Is(err, context.Canceled) && !sqlstate.Is(err, sqlstate.Canceled) {
-		t.Fatalf("%v", err)
-	}
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		s := c.Session(t)
+		s.Must(ordersWithFeed)
+		ctx, cancel := context.WithCancel(t.Context())
+		p, ended, copier := &pipe{flushed: make(chan string), ctx: ctx}, make(chan error), c.Session(t)
+		go func() {
+			ended <- copier.Session.Run(ctx, "COPY (SELECT diff, id FROM shoal.changes('orders', plant => 'p1', follow => true, wait => '1h')) TO STDOUT (FORMAT csv)", p)
+		}()
+		same(t, "1,1\n0,\n", <-p.flushed)
+		s.Must("DELETE FROM orders")
+		same(t, "-1,1\n", <-p.flushed)
+		s.Must("INSERT INTO orders VALUES ('p1', 'l', 'd', 3, 'open')")
+		same(t, "1,3\n", <-p.flushed)
+		cancel()
+		err := <-ended
+		if !errors.Is(err, context.Canceled) && !sqlstate.Is(err, sqlstate.Canceled) {
+			t.Fatalf("%v", err)
+		}
+	})
 }
 
 func TestChangesCanBeReadThroughACursorAWithQueryAndAStoredPosition(t *testing.T) {

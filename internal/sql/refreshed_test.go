@@ -102,31 +102,34 @@ func TestARefreshThatAnotherKeepsWaitingTriesAgain(t *testing.T) {
 }
 
 func TestAScheduleFillsAViewAndKeepsItUpToDate(t *testing.T) {
-	c := sqltest.New(t)
-	s := c.Session(t)
-	s.Must(hotView + "; CREATE MATERIALIZED VIEW total WITH (refresh = '50ms') AS SELECT count(*) FROM hot")
-	_, err := s.Run("COPY total TO STDOUT; TABLE total")
-	expectMessage(t, err, "has not been refreshed yet", "a new view")
-
-	ctx, stop := context.WithCancel(t.Context())
-	schedule, ended := &refresh.Schedule{Refresher: c.Engine.Refresher(), IsElected: func() bool { return true }, Log: slog.New(slog.DiscardHandler)}, make(chan error)
-	go func() { ended <- schedule.Run(ctx) }()
-	defer stop()
-	for _, err := s.Run("TABLE total"); err != nil; _, err = s.Run("TABLE total") {
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		s := c.Session(t)
+		s.Must(hotView + "; CREATE MATERIALIZED VIEW total WITH (refresh = '50ms') AS SELECT count(*) FROM hot")
+		_, err := s.Run("COPY total TO STDOUT; TABLE total")
 		expectMessage(t, err, "has not been refreshed yet", "a new view")
-	}
-	f := follow(t, s, "total", ", wait => '1 min'")
-	report(s, "p1", "a", "90")
-	same(t, "-1|0\n1|1", f.next())
 
-	_, err = s.Run("DROP TABLE limits")
-	expectMessage(t, err, "materialized view hot depends on it", "its table")
-	rows := c.Catalog().Views["hot"].Refresh.Rows.ID
-	same(t, false, c.Catalog().Dropped(rows))
-	s.Must("DROP MATERIALIZED VIEW hot CASCADE")
-	same(t, true, c.Catalog().Dropped(rows))
-	noError(t, <-ended)
-	same(t, time.Duration(0), schedule.Lag())
+		ctx, stop := context.WithCancel(t.Context())
+		schedule, ended := &refresh.Schedule{Refresher: c.Engine.Refresher(), IsElected: func() bool { return true }, Log: slog.New(slog.DiscardHandler)}, make(chan error)
+		go func() { ended <- schedule.Run(ctx) }()
+		defer stop()
+		for _, err := s.Run("TABLE total"); err != nil; _, err = s.Run("TABLE total") {
+			expectMessage(t, err, "has not been refreshed yet", "a new view")
+			time.Sleep(time.Millisecond)
+		}
+		f := follow(t, s, "total", ", wait => '1 min'")
+		report(s, "p1", "a", "90")
+		same(t, "-1|0\n1|1", f.next())
+
+		_, err = s.Run("DROP TABLE limits")
+		expectMessage(t, err, "materialized view hot depends on it", "its table")
+		rows := c.Catalog().Views["hot"].Refresh.Rows.ID
+		same(t, false, c.Catalog().Dropped(rows))
+		s.Must("DROP MATERIALIZED VIEW hot CASCADE")
+		same(t, true, c.Catalog().Dropped(rows))
+		noError(t, <-ended)
+		same(t, time.Duration(0), schedule.Lag())
+	})
 }
 
 func TestWhoeverIsLimitedNeedsAGrantForARefreshedViewAndSeesTheirPlants(t *testing.T) {
