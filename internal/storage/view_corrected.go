@@ -32,7 +32,7 @@ func (b *batch) correctionsOf(table catalog.TableID) (_ *corrections.Table, err 
 	if b.held.group != nil && b.held.group.Table == table {
 		return b.held.group, nil
 	}
-	all := b.group.Corrections.Get(table, min(b.group.CorrectedAt.Load(), b.view.contents.change))
+	all := b.cachedCorrections(table)
 	if all == nil {
 		if all, err = b.loadCorrections(table); err != nil {
 			return nil, err
@@ -41,6 +41,10 @@ func (b *batch) correctionsOf(table catalog.TableID) (_ *corrections.Table, err 
 	}
 	b.held.group = all
 	return all, nil
+}
+
+func (b *batch) cachedCorrections(table catalog.TableID) *corrections.Table {
+	return b.group.Corrections.Get(table, min(b.group.CorrectedAt.Load(), b.view.contents.change))
 }
 
 // eachCorrected visits the rows of the whole group's corrections in a table. device is a position in the layout.

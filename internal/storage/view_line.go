@@ -170,6 +170,10 @@ func (l *wholeLine) Summarize(table catalog.TableID, sensor int, read scan.Class
 			}
 		}
 	}
+	// Corrections that the cache cannot keep would be decoded again for each sensor, and a batch holds its own for all.
+	if slices.ContainsFunc(corrected, func(i int) bool { return l.enter(i).cachedCorrections(table) == nil }) {
+		return false, nil
+	}
 	v.from, l.table, l.sensor = read.Window.From, table, t.Sensors[sensor]
 	if err := v.checkUnexpired(table); err != nil {
 		return false, err

@@ -186,3 +186,28 @@ func TestSlidingWindowsOfALongLineStayExactWhileItsClassesChange(t *testing.T) {
 		t.Errorf("the line took %d bytes, so it had no fronts", bytes)
 	}
 }
+
+func TestALineLeavesCorrectionsThatAreNotCachedToItsBatches(t *testing.T) {
+	r := newWhole(t, vfs.NewMem())
+	device := keys.Device("p", "l", "d")
+	readings := steady(device, epoch, 10)
+	appendReadings(r, 1, readings)
+	r.Apply(2, tombstonesOf(r, sensorID{readingsTable, device, readings[0].Sensor}, 1, math.MinInt64, scan.Window{From: epoch, To: epoch}).Encode(nil))
+	view := openAt(r, 2)
+	defer view.Close()
+	for _, room := range []int64{1 << 20, 0} {
+		r.store.corrections.SetLimit(room)
+		var got [1]scan.Summary
+		done := false
+		check(t, view.Batches(func(b scan.Batch) (err error) {
+			line := b.(scan.LineBatch).WholeLine(0)
+			read := scan.ClassRead{Window: scan.Window{From: epoch, To: readings[9].Time}, Need: scan.NeedSum}
+			read.Classes = line.Reclassify(nil, 0, classesOf(allDevices(b), 1))
+			done, err = line.Summarize(readingsTable, 0, read, got[:])
+			return err
+		}))
+		if done != (room > 0) || done && got[0].Count != 9 {
+			t.Errorf("with room for %d bytes, the line counted %d readings, and was read whole: %v", room, got[0].Count, done)
+		}
+	}
+}
