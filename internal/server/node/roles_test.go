@@ -25,14 +25,21 @@ func startWithHubs(t *testing.T, adjust ...func(*node.Config)) (c *nodetest.Clus
 	c = nodetest.Start(t, nodes, adjust...)
 	c.Eventually(func(context.Context) error {
 		hubs, quiet = nil, nil
+		// Until the cluster has a table, each node goes by one of its own, which may differ.
+		table := c.Node(0).Meta().View().Roles
+		if table == nil || len(table.Teams) == 0 {
+			return errors.New("no table has been dealt")
+		}
 		for slot := range nodes {
-			if c.Node(slot).Router().Forwards() {
+			n := c.Node(slot)
+			if forwards := n.Router().Forwards(); forwards == slices.Contains(table.Teams[0].Servers[0], n.ID()) {
+				return fmt.Errorf("node %d does not follow the table", n.ID())
+			} else if forwards {
 				quiet = append(quiet, slot)
 			} else {
 				hubs = append(hubs, slot)
 			}
 		}
-		// While one is being replaced, it may have heard of that before its successor.
 		if len(hubs) < 3 || len(hubs) > nodes/2 {
 			return fmt.Errorf("%d nodes have no hubs", len(hubs))
 		}
