@@ -27,9 +27,12 @@ func run(t *testing.T, conn *pgx.Conn, statements ...string) {
 	}
 }
 
-// resendIfStarved sends a statement that is safe to repeat. It does so again, twice at most, if that
-// ran out of time while this process went without the CPU.
+// resendIfStarved sends a statement that is safe to repeat. Under the race detector it does so again, twice at
+// most, if that ran out of time while this process went without the CPU. A plain run allows no refusal.
 func resendIfStarved(send func() error) (err error) {
+	if !tier.DetectsRaces {
+		return send()
+	}
 	for range 3 {
 		if !nodetest.Stalled(func() { err = send() }) || err == nil || !strings.Contains(err.Error(), backend.OutOfTime().Message) {
 			break

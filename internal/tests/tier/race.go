@@ -2,4 +2,5 @@
 
 package tier
 
-const detectsRaces = true
+// DetectsRaces is set under go test -race.
+const DetectsRaces = true

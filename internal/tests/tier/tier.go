@@ -23,7 +23,7 @@ func Seeds[N int | uint64](all N) N {
 // It is for limits on real time and on memory, and never for a test in which the detector finds a race.
 func NoRace(t testing.TB) {
 	t.Helper()
-	if detectsRaces {
+	if DetectsRaces {
 		t.Skip("its limits do not hold under the race detector")
 	}
 }
