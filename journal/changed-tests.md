@@ -873,3 +873,27 @@ A model that wrote none of the changes read each test at `9f7c1dcd` beside its s
 
 Three of the four tests in `without_copies_test.go` were shown to fail with their rule taken out. The text that each of `remove-safeguards`' cases looks for is still there.
 `TestAwaitGetsWhatIsReleased` went afterwards with `Reservation.Await`, which nothing else called. `TestWhatCanNeverFitIsPastALimit` now asks `Resize`, and expects the same.
+
+## The last flaky tests, and Kafka's times
+
+A model that wrote none of these changes read them against `a8289c91`. It ran none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `TestARestoreWaitsForAClusterThatIsRestarting` | As strict. A cancellation after a second replaces a deadline |
+| Kafka's tests of equal records | Rightly changed: one had demanded the bug. Comparisons are still exact. The remaining conflict is between partitions, and no longer also within one |
+| Kafka's refused lines, `httpapi`'s audit tests, the events of retention | As strict. They wait for what is saved in the background, and then want the same text or count |
+| `sql`'s tests of locks, contended rows, feeds and schedules, on a fake clock | The same bodies, seeds and assertions. A writer that backs off now waits until all others do, so there are fewer interleavings. The test of a sequence's wait is stricter |
+| `replica`'s `liveCluster.change` | As strict in its test. A change in doubt that is then invalid counts as made, and the next change or the last check fails if it was not |
+| Three tests of a spoiled bucket | As strict. They empty the caches first |
+| `TestABucketThatStalls…` | **Weaker on a crowded machine.** It asks again after `53000` if its process lost 50 ms meanwhile, which is usual there. `58000` must still come, but need not be the first answer |
+| `router`'s `expect` and its races of deletions | **Weaker on a crowded machine,** in the same way: a statement that runs out of time is sent twice more. The two clusters take turns. Answers are judged as before, and none of these tests has a fault |
+| `TestClientsThatWerePassedToAHub…` | **Weaker.** One of up to half the quiet nodes must pass both connections on, where the first had to. Every answer is checked |
+| `startWithHubs`, `TestServersKeepTheirShares…` | Stricter. They wait for the cluster's table |
+| `TestTimeoutsComeFrom…`, `TestADrainedNode…`, `TestFullDisksDoNotKeep…` | The same assertions. A statement that sets the scene is repeated |
+| `TestAMigrationThatIsKilled…`, `snapshotVolume` | As strict. They wait for closed ports and for stopped threads |
+| `TestDashboardsMatchPostgres` | The same comparisons, at one fixed time in place of the present |
+| The harness's load `mqtt` | As strict. Its text has a key that names no device, and the judge is unchanged |
+| A scratch run against Kafka's mock | As strict. The mock never expired a member that was killed as it joined, and only that changed |
+
+The reader also read three fixes, and found no fault in them: readiness within a promotion, a recovery's wait for the clock, and corrections that the cache cannot keep. The second has no test of its own, only the one that failed now and then.
