@@ -11,7 +11,7 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 
 - [What other range-sharded stores do, and what Shoal takes](00-prior-art.md)
 - [The baseline](baseline.md)
-- The figures of [0.1.0](figures-0.1.0.md), [0.2.0](figures-0.2.0.md), [0.4.0](figures-0.4.0.md) and [0.6.0](figures-0.6.0.md)
+- The figures of [0.1.0](figures-0.1.0.md), [0.2.0](figures-0.2.0.md), [0.4.0](figures-0.4.0.md) and [0.6.0](figures-0.6.0.md), also [on separate machines](figures-on-machines-0.6.0.md)
 - [Bottlenecks, in the order that they were found](bottlenecks.md)
 - [Where the time goes on many machines](where-the-time-goes.md), and [where the cores go on one](where-the-cores-go.md)
 - [What broke first at each size](scale.md)
@@ -189,7 +189,7 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 - [The seeded simulation](simulation.md)
 - [An independent check of the promises](independent-check.md), [that of 0.5.0](independent-check-0.5.0.md), and [one with power cuts, buckets and floods](independent-check-power-and-floods.md)
 - [Keeping history on its range's voters](history-on-voters.md)
-- The fixed bugs by layer: [those of 0.6.0](bugs/README.md), [earlier ones](bugs/earlier.md), and [what the fixes cost](cost-of-the-fixes.md)
+- The bugs by layer: [those of 0.6.0](bugs/README.md), [earlier ones](bugs/earlier.md), and [what the fixes cost](cost-of-the-fixes.md)
 - [Known bugs, and the test for each](known-bugs.md)
 - [The independent check of 0.6.0](independent-check-0.6.0.md)
 - [A check of MQTT and upgrades](independent-check-mqtt-and-upgrades.md), and [two fixes that 0.5.0 left unmerged](unmerged-fixes.md)

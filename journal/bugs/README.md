@@ -1,6 +1,6 @@
 # The bugs of 0.6.0, by layer
 
-Each note says how a bug showed, its cause, the fix and its test. These were fixed after 0.5.0, and some were never released.
+Each note says how a bug showed, its cause, the fix and its test. These were found after 0.5.0. Some were never released, and a few are still [known issues](../../docs/reference/known-issues.md).
 The layers are [the architecture's](../../docs/internals/architecture.md#packages), lowest first, with the tools apart. [Earlier bugs](earlier.md) have an index of their own.
 
 ## The system
@@ -20,6 +20,7 @@ The layers are [the architecture's](../../docs/internals/architecture.md#package
 
 - [A block from a bucket was lent to its cache file](a-cached-block-was-lent-to-its-file.md)
 - [A change of mode or owner stopped the cluster](a-change-of-mode-looked-like-a-copy.md)
+- [A line decoded its corrections for each sensor](a-line-decoded-its-corrections-for-each-sensor.md)
 - [A row that was written at a lost stamp could not be upserted](a-row-written-at-a-lost-stamp-could-not-be-upserted.md)
 - [An upgrade answered without a block that only a silent voter had](an-upgrade-answered-without-a-silent-voters-block.md)
 
@@ -43,9 +44,11 @@ The layers are [the architecture's](../../docs/internals/architecture.md#package
 - [A census deleted a file that only a returning replica's log named](a-census-deleted-a-file-that-only-a-log-named.md)
 - [A demoted node of 0.5.0 was ready at once](a-demoted-node-of-the-last-release-was-ready-at-once.md)
 - [A demoted node was ready during an election](a-demoted-node-was-ready-during-an-election.md)
+- [A demoted node was ready halfway through its promotion](a-demoted-node-was-ready-during-its-promotion.md)
 - [A demoted node was ready while its range still had two voters](a-demoted-node-was-ready-too-soon.md)
 - [A recovery did not mention its indexes](a-recovery-did-not-mention-its-indexes.md)
 - [A zone took back tiny voters as slowly as large ones](small-voters-returned-as-slowly-as-large.md)
+- [Readings that were given up showed just after a recovery](given-up-readings-showed-after-a-recovery.md)
 - [`shoal recover` and `shoal vouch` failed beside a node of 0.5.0](recover-and-vouch-failed-beside-the-last-release.md)
 - [The plan of `shoal recover` hid that it vouches](a-plan-hid-that-recover-vouches.md)
 
@@ -113,6 +116,7 @@ The layers are [the architecture's](../../docs/internals/architecture.md#package
 - [A value beside a failure was good](a-value-beside-a-failure-was-good.md)
 - [An unknown word merged devices](an-unknown-word-merged-devices.md)
 - [Kafka's readings with no time can still merge, swap or double](kafka-readings-with-no-time-can-merge-swap-or-double.md)
+- [Kafka's records of one millisecond got one time](kafka-records-of-one-millisecond-got-one-time.md)
 - [Nested ids and some SenML packs were misread](nested-ids-and-senml-packs-were-misread.md)
 - [`shoal mqtt` said "0 missed", left a busy broker, and read a packet of any size](mqtt-claimed-none-missed-and-left-a-busy-broker.md)
 - [The queue of 0.4.0's subscriber was stored twice](mqtt-doubled-the-queue-of-an-unknown-session.md)
