@@ -887,7 +887,7 @@ A model that wrote none of these changes read them against `a8289c91`. It ran no
 | `replica`'s `liveCluster.change` | As strict in its test. A change in doubt that is then invalid counts as made, and the next change or the last check fails if it was not |
 | Three tests of a spoiled bucket | As strict. They empty the caches first |
 | `TestABucketThatStalls…` | **Weaker on a crowded machine.** It asks again after `53000` if its process lost 50 ms meanwhile, which is usual there. `58000` must still come, but need not be the first answer |
-| `router`'s `expect` and its races of deletions | **Weaker on a crowded machine,** in the same way: a statement that runs out of time is sent twice more. The two clusters take turns. Answers are judged as before, and none of these tests has a fault |
+| `router`'s `expect` and its races of deletions | Weaker in the same way at first, and restored for the plain run in `76ab91e8`. **Under the race detector** a statement that runs out of time is still sent twice more. The two clusters take turns, and answers are judged as before |
 | `TestClientsThatWerePassedToAHub…` | **Weaker.** One of up to half the quiet nodes must pass both connections on, where the first had to. Every answer is checked |
 | `startWithHubs`, `TestServersKeepTheirShares…` | Stricter. They wait for the cluster's table |
 | `TestTimeoutsComeFrom…`, `TestADrainedNode…`, `TestFullDisksDoNotKeep…` | The same assertions. A statement that sets the scene is repeated |
