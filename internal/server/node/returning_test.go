@@ -30,7 +30,7 @@ func TestALostFileLeavesNodesReadyWhileAnotherIsDown(t *testing.T) {
 		c.Restart(slot)
 	}
 	c.Await(0, "no copy", "SELECT DISTINCT problem FROM shoal.segments")
-	c.Eventually(c.Node(0).Ready)
+	c.AwaitReplication()
 	c.Crash(2)
 	time.Sleep(time.Second) // It looks for the file again several times.
 	c.Eventually(c.Node(0).Ready)

@@ -74,6 +74,8 @@ func TestSealedHistorySurvivesTheLossOfEveryDiskInTurn(t *testing.T) {
 		})
 	}
 	for slot := range 4 {
+		// A machine may go only once the one before it is ready again.
+		c.AwaitReplication()
 		awaitThreeCopies()
 		c.Crash(slot)
 		expectAll((slot + 1) % 4)
