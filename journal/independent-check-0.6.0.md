@@ -1,10 +1,126 @@
 # The independent check for release 0.6.0
 
-A tester who wrote none of the store recorded clients' requests under faults, with [the harness](../docs/internals/harness.md), after the changes that followed `e40e609f`. The [second](#the-second-check-of-this-release) and [first](#the-first-check-of-this-release) checks of this release follow.
+A tester who wrote none of the store recorded clients' requests under faults, with [the harness](../docs/internals/harness.md). This check made the runs that the [third](#the-third-check-of-this-release) had left out.
+That one follows, and then the [second](#the-second-check-of-this-release) and the [first](#the-first-check-of-this-release).
+
+**No run lost an acknowledged write, gave a wrong answer or saw a node crash.** Two bugs were found, and are fixed: a late refusal of advisory locks, and a count that took minutes on a full node.
+`hubs`, `cold` and the scenario `random` failed on late refusals that fit known issues. Three other runs failed by the fault of their load or mock.
+
+## Every run that was begun
+
+Each had six cores unless it says otherwise, on a machine with a load of 70 to 180 and one disk.
+
+| Commit | Seed | Run | Answers | Result |
+| --- | --- | --- | --- | --- |
+| `a8289c91` | 8427 | `hubs` | 75,780 | **Failed**. 14 late refusals (find 3) |
+| `a8289c91` | 501 | The six loads, each broken on purpose, on two cores | 129 | Failed in all six, as it should |
+| `a8289c91` | 7719 | The six loads | 10,478 | **Failed**. Nine late refusals (find 1) |
+| `a8289c91` | 28202 | `rollback` | 6,015 | Passed |
+| `a8289c91` | 29049 | `rules` | 14,538 | Passed |
+| `a8289c91` | 6287 | `tables` | 15,256 | Passed |
+| `a8289c91` | 502 | The load `mqtt` for 5 s, on two cores | 30 | **Failed**. The load was outdated (find 6) |
+| `d7887a40` | 30417 | `grants` | 5,145 | Passed |
+| `d7887a40` | 2120 | `mqtt`, with the mended load | 14,440 | Passed |
+| `d7887a40` | 12574 | `zombies`, on two cores | 12,665 | Passed |
+| `d7887a40` | 5205 | The 16 scenarios | | 15 passed. `random` **failed** on one late refusal (find 4) |
+| `d7887a40` | 28989 | `byhand` | 13,505 | Passed |
+| `d7887a40` | 23014 | `cursors` | 8,489 | Passed |
+| `d7887a40` | 29814 | `bucket` | 10,410 | Passed |
+| `d7887a40` | 31000 | `cold` | 10,608 | **Failed**. Five late refusals (find 5) |
+| `d7887a40` | 12591 | `bench` | 7,726 | Passed |
+| `7a889923` | 4410 | `forupdate`, `advisory` and `checks` on two cores, with `--starved`, under zombies, stalls, reboots and lost majorities | 1,157 | Passed |
+| `7a889923` | 7719 | The six loads, on four cores | 9,383 | **Failed**. The load `kafka` was outdated, and its mock wrong (find 7) |
+| `34ac879d` | 7719 | The six loads | 9,870 | **Failed**. The mock left a partition unread (find 7) |
+| `34ac879d` | 7719 | The six loads, with the mended mock | 9,851 | Passed |
+| `34ac879d` | 898 | `servers` | 68,148 | Passed |
+| `34ac879d` | 18846 | `power` | 10,309 | Passed |
+| `34ac879d` | 18846 | `rollback` | 6,016 | Passed |
+| `34ac879d` | 14141 | `upgrade` | 10,531 | Passed |
+
+`d7887a40` is `5b247ed9` with the mended load `mqtt`. One `flood` was cut off after 33 s on purpose, to try a time limit.
+
+The six loads are [a patch](attempts/six-more-loads.patch), as the release was to change as little as it could. They ran on five nodes, with `--duration 4m --qps 40 --faults all`.
+
+| Load | Wants |
+| --- | --- |
+| `forupdate`, `advisory` | Transactions that count a table and add that count, after reading a common row `FOR UPDATE` or taking a lock, never add the same |
+| `checks` | Racing transfers that only a `CHECK` guards overdraw nothing, and keep the sum |
+| `summaries` | `counter_agg`, `time_weight` and `state_agg` of a roll-up agree, and have each reading once, while its table frees them |
+| `byplant` | A small table shows a user's present plant alone, in open sessions |
+| `kafka` | As `mqtt`, through `shoal kafka` and the mock broker kfake. A third of the records have no time |
+
+## Finds
+
+1. **Without the clock, an advisory lock was refused after 3.0 s.** Its statement waited 1.5 s for a snapshot, and its first attempt then got a new deadline. `7a889923` fixes it, and it takes 1.85 s.
+2. **A count of 860,000 deleted sensors took over 120 s on a node with full memory**, where 0.5.0 took 3.2 s for 640,000. The case O1 showed it. A line is read a sensor at a time, and the cache had no room for its corrections,
+   so they were decoded twice for each of 20 sensors. `a208e8df` reads such a line by batches, in 3.3 s.
+3. **Eighteen nodes on six cores still refuse late**, after 2.1 to 3.6 s. Nine of the 14 fell in a rolling restart, and the harness had stalled during eleven. Between faults, the worst second had a p99 of 593 ms.
+   They were not traced one by one. `hubs` has passed in no check of this release, though `servers`, which has the same loads and faults, has passed three times.
+4. **A `COMMIT` got `40003` after 2.5 s**, on a node whose messages took 122 ms, while one node was dead and two others were cut off in turn. It had spent 658 ms on the clock, as several attempts would.
+   That fits the known issue of contended writes, but that it had a rival was not shown.
+5. **A query that needs a silent bucket is refused after 8.0 to 8.3 s**, which is a known issue.
+6. **The load `mqtt` could not pass.** Its JSON had changing text under the key `s`, which this release keeps apart as a `doubtful name`, as the manual says. The key is now `message`. A second reader found the load as strict.
+7. **kfake never expires a member that is killed while it joins**, so its partitions stay unread. The last run had a mended kfake, and the same seed. Before that, the judge also took the renamed `SENSOR.kafka_record` for a number.
+   One `shoal kafka` that was told to stop during such a join ended only after a minute, which the judge called `recovery` and then `crash`.
+
+## The cases of earlier bugs
+
+All 233 ran on `a8289c91`, three to six at a time on two cores. 220 were right at once, with all 25 of `open`.
+
+| Case | Then |
+| --- | --- |
+| Z2 | Shows its bug, as expected with `--pass-clients` |
+| O1, of making room | Could not tell twice, which was find 2. It is right on `34ac879d` |
+| X1, X3, X4, S2, Y11, T8 | Could not tell on the crowded cores, and were right alone |
+| T17 | Ran out of its 40 s, and so claimed its bug. It asks for four cores, and was right on those |
+| H5, W1 | Can no longer tell, as segments lie on voters. `TestADeadNodeWithTheLastCopyOfANewSegmentIsNotRelieved` and `TestCopiesOnADeadDiskDoNotCount` force what they looked for |
+| U103 | Can no longer tell, as a bare majority waits for `shoal vouch`. A copy that vouches is right. `TestAMajorityThatIsSureOfItsHistoryMigratesAlone` wants the segments whose lack was the bug, but takes no backup |
+| O6 | Can no longer tell, as it looks for statements that the tools no longer send. A copy that pauses the node of any statement is right. `TestWorkOnANodeThatFallsSilentEnds` covers the tools' common client |
+
+Thirteen cases, of recoveries, readiness and O1, were repeated on `34ac879d`, and were right.
+
+## Earlier releases
+
+These tests of `internal/tests/acceptance` passed on `a8289c91`.
+
+- `TestReleasedClusterOpensWhole` opens the stopped and the killed folders of all five releases, and of an unfinalized 0.5.0. It compares each node's own replicas with that release's answers.
+- `TestReleasedBackupRestoresWhole` restores their six backups.
+- `TestUpgradeFromTheLastRelease` takes a loaded cluster from `9f7c1dcd` forward one node at a time, back and forward again, finalizes it, and audits each replica. It recorded 25,295 operations.
+
+The run `upgrade` did the like on `34ac879d`, with kills and pauses.
+
+## Promises with no load or judge
+
+The earlier lists stand. The harness has nothing for these, which rest on tests, cases or benchmarks.
+
+| Area | Promises |
+| --- | --- |
+| The brief | The p99 of 100 ms, how soon a hot range is spread, and 1,000 machines |
+| Only in the patch | `FOR UPDATE`, advisory locks, `CHECK`, summaries in roll-ups, `by_plant` and `shoal kafka`. No run here had a real Kafka |
+| SQL | Meaning what PostgreSQL does, gap filling, deferred foreign keys, their actions other than `ON DELETE CASCADE`, `ALTER COLUMN`, `REINDEX`, and a feed's `follow` |
+| Tools | `shoal import`, Parquet, tag maps, Sparkplug and MQTT 3.1.1, `shoal recover`, and a restore that meets a fault |
+| Operating | Refusals at full memory, the return of freed disk, sweeps and clones of a bucket, certificates, the console, and the migration of releases before 0.5.0 |
+
+## Where the promises are weaker than in 0.5.0
+
+A rebooted bare majority waits without limit, an operator's false word gives the first promise up, and five assumptions are stated. Those were decided beforehand. These were not, as of `34ac879d`:
+
+- A voter that has stood still for a second may end a young snapshot, also after a plain `SIGSTOP`.
+- The 2 s except whatever is a known issue. That list has gained paced commits and a step of a restore, and its contended write no longer needs an outage.
+- The known issues begin with three more exceptions: a whole number that names a device, a request that was held back and has no deadline, and Kafka's records with no time.
+
+## Wrong guesses
+
+- The case O1 first seemed to have starved, like seven others. Running it alone showed the bug. A case that cannot tell has not passed.
+- The load `checks` expected a racing overdraft to get `23514` at its `COMMIT`. None did, and 269 requests got `40001`.
+
+## The third check of this release
+
+It was made after the changes that followed `e40e609f`.
 
 **No run lost an acknowledged write, missed or doubled a row, or saw a node crash.** One found a `now()` that was up to 1.9 ms too early, which is fixed. Others failed on late refusals, lost snapshots, two stalled queries or a slow recovery. No judge or limit was changed.
 
-## What is promised
+### What is promised
 
 The earlier lists stand. These promises are new, or rest on new code.
 
@@ -24,7 +140,7 @@ The earlier lists stand. These promises are new, or rest on new code.
 **No standard run reached the first two.** `servers` has five servers in a share, and a second level needs seven. Relays keep timetables only if they have half their machine, and messages are slow.
 So `server-tree` is new. It has 21 nodes and 2 ms on each message, and is inconclusive unless a log shows a copy that a copy fed. Each broken build ran in that layout for 30 s, with `--starved --faults reshape`, where the sound one passed.
 
-## Every run that was begun
+### Every run that was begun
 
 Each had six cores of a machine of 32, but the starved ones, which had two. All shared one disk. Those of `46ffcb19` ran six at a time, at a load of about 220, and other tests used some of their cores.
 Those of `d47c5563`, which has the last fixes, also ran six at a time, with nothing beside them.
@@ -58,7 +174,7 @@ Those of `d47c5563`, which has the last fixes, also ran six at a time, with noth
 
 The runs `bench`, `rollback`, `rules`, `tables`, `grants`, `byhand`, `cursors`, `bucket`, `cold`, `mqtt`, `zombies` and the scenarios were not made. `hubs` has not passed, and it and `servers` were not repeated on `d47c5563`.
 
-## Finds
+### Finds
 
 1. **`now()` could be earlier than the statement's arrival, by one trip from the keepers.** A node that hands its queries to servers guesses the time. It had an upper bound only after a relay's answer, and otherwise took the median, which is a lower one.
    No query missed a reading. The code of 0.5.0 is the same, and messages on one machine are too quick to show it. `bdc08f34` fixes it, with `TestAGuessOfTheTimeIsNotEarlyHoweverSlowTheKeepers`.
@@ -71,7 +187,7 @@ The runs `bench`, `rollback`, `rules`, `tables`, `grants`, `byhand`, `cursors`, 
 6. **A keeper's own stall could put its cluster time forward**, for a round. This was found by reading: its wall clock was read later than the moment that the sample was dated by. `a32f8250` fixes it.
 7. **Two queries waited for a node whose messages took 700 ms.** One read a line, and one the whole fleet. Their nodes logged 703 ms for the network, so no hedge answered. That fits the known issue of heavy reads, as in the second check, but that they counted as heavy was not shown.
 
-## Counts that were one too low
+### Counts that were one too low
 
 [Five overloaded runs](small-queries.md#not-explained) once had thousands of such counts, all of prepared queries with `now()`. Two restarted nodes on one core ran `shoal bench --scale 0.03` again, for 20 s each time.
 
@@ -85,7 +201,7 @@ The runs `bench`, `rollback`, `rules`, `tables`, `grants`, `byhand`, `cursors`, 
 A step gives just that picture. The store's window moves with its clock, and the generator's does not, so a count lacks its oldest reading. Every example was a prepared query.
 Pauses give nothing of the kind. That the machine's clock did step in those five runs cannot be shown any more, but the generator now says so beside a wrong answer.
 
-## Changed tests
+### Changed tests
 
 Their second reading found no assertion of a fault test gone. Three changes make a test easier.
 
@@ -93,7 +209,7 @@ Their second reading found no assertion of a fault test gone. Three changes make
 - The differential test asks a refused query again, at most five times or once in a thousand.
 - `TestCheapWorkDoesNotWaitForCostly` now measures after 6 s, so nothing guards cheap work in the first seconds of a lone user's costly backlog.
 
-## Wrong guesses
+### Wrong guesses
 
 - The keeper's stall (find 6) seemed to explain the low counts. It cannot: a small cluster's `now()` comes from the very round that took the sample.
 - In `hubs`, the pause of one node seemed to cost 285 queries. The shared disk had stalled for 2 to 4 s just then, in nodes all over the cluster.
