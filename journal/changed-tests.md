@@ -892,6 +892,8 @@ A model that wrote none of these changes read them against `a8289c91`. It ran no
 | `startWithHubs`, `TestServersKeepTheirShares…` | Stricter. They wait for the cluster's table |
 | `TestTimeoutsComeFrom…`, `TestADrainedNode…`, `TestFullDisksDoNotKeep…` | The same assertions. A statement that sets the scene is repeated |
 | `TestAMigrationThatIsKilled…`, `snapshotVolume` | As strict. They wait for closed ports and for stopped threads |
+| `TestALostFileLeavesNodesReady…`, `TestSealedHistorySurvives…` | The same faults and assertions, **with gentler timing.** The next machine goes only once the rebooted ones are ready, since they may rightly wait for it before that |
+| `.ci/test-race` | The same tests, with fewer packages at once |
 | `TestDashboardsMatchPostgres` | The same comparisons, at one fixed time in place of the present |
 | The harness's load `mqtt` | As strict. Its text has a key that names no device, and the judge is unchanged |
 | A scratch run against Kafka's mock | As strict. The mock never expired a member that was killed as it joined, and only that changed |
