@@ -39,6 +39,19 @@ Each had six cores unless it says otherwise, on a machine with a load of 70 to 1
 
 `d7887a40` is `5b247ed9` with the mended load `mqtt`. One `flood` was cut off after 33 s on purpose, to try a time limit.
 
+## After the last change
+
+`b49e2c2f` has the release's code. Twelve runs with seed 9417 went in five lanes of six cores, on one disk, at a load of about 100. None lost a write, gave a wrong answer or crashed a node, and none was repeated.
+
+| Runs | Result |
+| --- | --- |
+| `changes`, `moments`, `rollback`, `power`, `rules`, `upgrade`, `flood`, `grants` | Passed |
+| `first`, `later` | **Failed**. Three writes of rows got `40003` after 2.2 s, all within the same eight seconds of their runs |
+| `server-tree` | **Failed**. Five writes got `40003` after 2.2 to 4.5 s, each while the harness stalled too |
+| `server-zones` | **Failed**. One snapshot ended early with `72000` |
+
+They have the shapes of the known issues on starved clusters, contended writes and young snapshots. They were not traced.
+
 The six loads are [a patch](attempts/six-more-loads.patch), as the release was to change as little as it could. They ran on five nodes, with `--duration 4m --qps 40 --faults all`.
 
 | Load | Wants |
