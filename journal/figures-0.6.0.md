@@ -162,6 +162,8 @@ The manual has the only run of each. The events had at most 7 stolen. In `cpu-sh
 
 - **13 months by Berlin's days take four times as long as in 0.4.0:** 1,180 and 1,097 against 284 and 245, on another machine. By UTC's they take 190 and 131 against 104 and 115. The cause was not looked for.
 - **`scripts/bench-repair` had not ended after 260 s,** with 15 stolen. It had killed its node. Its output was lost with the time-out, so it is not known whether the voters, the repair or the script's own wait stalled. With 0.4.0, which did not wait for a range's history, the voters were back in 27 s.
+  Three more runs at `ca4ffd21` spent 132 to 146 s loading. All ranges but one were whole within 30 s of the kill, and that one was not when the runs were stopped, after over 80, 90 and 100 s.
+  With `GIB=4` the last range was whole after 38, 32 and 39 s, which fits 20 s and one node's 256 MiB a second. That would be 86 s for 16 GiB, so the larger repair is slower than its rate, or stalls. The script's MiB/s is now always 0, since history is copied before a voter is replaced.
 - `scripts/bench-orders`, with 97 stolen, had p99s of 946, 676 and 223 in its first seconds, and then 5 to 13.
 - `scripts/bench-replay --duration 80s` stored all its readings, and no query failed. Its gateways had to repeat at least five requests. Their errors filled the output that was kept, so its time is not known.
 - `scripts/bench-undo` put the day back in 8 s and the orders in 1.4.
