@@ -9,7 +9,7 @@ import (
 )
 
 func TestExplainAnalyzeCountsEachStepsRowsAtTheReplicasToo(t *testing.T) {
-	cluster := nodetest.Start(t, 3, nodetest.Unfinalized)
+	cluster := nodetest.Start(t, 3, nodetest.AtVersion6)
 	conn := cluster.Connect(0)
 	noError(t, conn.PgConn().Exec(t.Context(), `INSERT INTO readings SELECT 'p' || p, 'l', 'd' || d, 's', '2024-01-01'::timestamptz + i * interval '1 s', i
 		FROM generate_series(1, 2) p, generate_series(1, 3) d, generate_series(1, 100) i`).Close())

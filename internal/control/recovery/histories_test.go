@@ -91,7 +91,7 @@ func TestARecoveryEndsTheWaitForALostNode(t *testing.T) {
 func TestAFalseVouchStopsTheHolderOfTheLostWritesUntilAHistoryIsChosen(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
-	c := nodetest.Start(t, 3, nodetest.Unfinalized, func(config *node.Config) { config.DeadAfter = 3 * time.Second })
+	c := nodetest.Start(t, 3, nodetest.AtVersion6, func(config *node.Config) { config.DeadAfter = 3 * time.Second })
 	rollBackAfter(c, func() []int {
 		addOrder(c, 0, 1)
 		return nil

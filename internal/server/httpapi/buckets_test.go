@@ -87,7 +87,7 @@ func TestOfFirstNamesOnSeveralNodesOnlyOneIsTaken(t *testing.T) {
 }
 
 func TestAnUpgradedClusterKeepsTakingTheNamesInUse(t *testing.T) {
-	cluster := nodetest.Start(t, 1, nodetest.Unfinalized)
+	cluster := nodetest.Start(t, 1, nodetest.AtVersion6)
 	admin := cluster.Connect(0)
 	expectPosts(t, cluster, 204, "/write?db=north", "/write?db=south")
 	expect(t, admin, [][2]string{{"ALTER SYSTEM SET shoal.buckets = 'north'", "55000"}, {"SHOW shoal.buckets", ""}}...)

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAnUpgradeTurnsTheAccessToSmallTablesIntoGrants(t *testing.T) {
-	cluster := nodetest.Start(t, 1, nodetest.Unfinalized)
+	cluster := nodetest.Start(t, 1, nodetest.AtVersion6)
 	admin := cluster.Connect(0)
 	expect(t, admin, [][2]string{
 		{"CREATE TABLE shifts AS SELECT 4711 AS n; CREATE TABLE report AS SELECT 'p1' AS plant, 4711 AS n; CREATE USER contractor PASSWORD 'secret'; CREATE USER office PASSWORD 'secret'", ""},

@@ -22,7 +22,7 @@ const givenUpReadings = "SELECT 'p', 'l', 'd', 's', timestamptz '2024-01-01' + n
 // startAfterAnEarlierRecovery returns a cluster that has given up givenUpReadings as release 0.4.0 did.
 func startAfterAnEarlierRecovery(t *testing.T, nodes int) *nodetest.Cluster {
 	t.Helper()
-	c := nodetest.Start(t, nodes, nodetest.SealSoon, nodetest.Unfinalized)
+	c := nodetest.Start(t, nodes, nodetest.SealSoon, nodetest.AtVersion6)
 	c.AwaitReplication()
 	c.Await(0, "", "INSERT INTO readings "+givenUpReadings)
 	c.Await(0, "", "INSERT INTO text_readings SELECT 'p', 'l', 'd', 's', timestamptz '2024-01-01' + n * interval '10 ms', 'state ' || n FROM generate_series(1, 20000) n")

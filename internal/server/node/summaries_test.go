@@ -12,7 +12,7 @@ import (
 func TestSegmentsGainSummariesOnlyOnceTheClusterIsFinalized(t *testing.T) {
 	tier.NoRace(t)
 	t.Parallel()
-	c := nodetest.Start(t, 3, nodetest.Unfinalized, nodetest.SealSoon)
+	c := nodetest.Start(t, 3, nodetest.AtVersion6, nodetest.SealSoon)
 	c.SealBusyLine(0)
 	c.Await(0, "", "SELECT shoal.split('p', 'busy', 'd155')")
 	var want string

@@ -72,7 +72,7 @@ func awaitReply(c *nodetest.Cluster, slot int, method, path, want string) {
 }
 
 func TestARebootedMajorityWaitsAndSaysForWhomUntilItIsVouchedFor(t *testing.T) {
-	for name, adjust := range map[string]func(*node.Config){"finalized": func(*node.Config) {}, "half upgraded": nodetest.Unfinalized} {
+	for name, adjust := range map[string]func(*node.Config){"finalized": func(*node.Config) {}, "half upgraded": nodetest.AtVersion6} {
 		t.Run(name, func(t *testing.T) {
 			const advice = "bring back node 1, or if you know that none was, run: shoal vouch 2 3"
 			c := startWithAnOrder(t, 3, adjust)
@@ -214,10 +214,10 @@ func TestADemotedNodeIsNotReadyUntilItsReplacementVotes(t *testing.T) {
 func TestANodeOfTheLastReleaseIsNotDemoted(t *testing.T) {
 	tier.Long(t)
 	const deadAfter = 2 * time.Second
-	c := startWithAnOrder(t, 3, nodetest.Unfinalized, func(config *node.Config) { config.DeadAfter = deadAfter })
+	c := startWithAnOrder(t, 3, nodetest.AtVersion6, func(config *node.Config) { config.DeadAfter = deadAfter })
 	c.Crash(2)
 	old, _ := c.Node(0).Meta().View().Node(3)
-	old.Program.Newest = version.Own().Oldest
+	old.Program.Newest = version.V6
 	c.Eventually(func(ctx context.Context) error { return c.Node(0).Meta().Register(ctx, old) })
 	defer c.Silence(2)()
 	c.Await(0, "dead", "SELECT state FROM shoal.nodes WHERE node_id = 3")

@@ -146,7 +146,7 @@ func TestAnIndexThatIsBuiltBesideWritesHasEveryRowAndNoOther(t *testing.T) {
 }
 
 func TestRulesWaitForTheClusterVersion(t *testing.T) {
-	c := nodetest.Start(t, 1, nodetest.Unfinalized)
+	c := nodetest.Start(t, 1, nodetest.AtVersion6)
 	connection := c.Connect(0)
 	for _, want := range []string{pgerrcode.ObjectNotInPrerequisiteState, ""} {
 		for _, statement := range []string{

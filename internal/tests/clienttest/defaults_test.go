@@ -60,7 +60,7 @@ func TestPsqlReachesOnlyTheDatabaseSchemaAndTablesThatItIsMeantFor(t *testing.T)
 
 func TestAnotherDatabaseIsLoggedUntilTheUpgradeIsFinalAndThenRefused(t *testing.T) {
 	t.Parallel()
-	cluster := nodetest.Start(t, 1, nodetest.Unfinalized)
+	cluster := nodetest.Start(t, 1, nodetest.AtVersion6)
 	config, err := pgx.ParseConfig(cluster.SQLURL(0))
 	must(t, err)
 	config.Database = "tsdb"

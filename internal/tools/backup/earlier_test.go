@@ -104,7 +104,7 @@ func TestTheFirstReleasesBackupIsRefused(t *testing.T) {
 
 func TestAFinalizedClusterRefusesTheLastReleasesBackupAndRestore(t *testing.T) {
 	const list = `SELECT kind, name, coalesce(statement, '') FROM shoal.definitions ORDER BY position`
-	cluster := nodetest.Start(t, 1, nodetest.Unfinalized)
+	cluster := nodetest.Start(t, 1, nodetest.AtVersion6)
 	for _, isFinalized := range []bool{false, true} {
 		if isFinalized {
 			cluster.Finalize(0)

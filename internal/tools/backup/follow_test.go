@@ -291,7 +291,7 @@ func TestPruningKeepsWhatALogNeedsAndDeletesItWithItsBackup(t *testing.T) {
 
 func TestFollowingIsRefusedForAnotherClustersPlaceAndBeforeAnUpgradeIsFinal(t *testing.T) {
 	t.Parallel()
-	other, early := nodetest.Start(t, 1), nodetest.Start(t, 1, nodetest.Unfinalized)
+	other, early := nodetest.Start(t, 1), nodetest.Start(t, 1, nodetest.AtVersion6)
 	for cause, f := range map[string]backup.Follower{
 		"--take-over":            {Target: client.Target{other.SQLURL(0)}, Address: backUp(t, early)},
 		"shoal upgrade finalize": {Target: client.Target{early.SQLURL(0)}, Address: t.TempDir()},

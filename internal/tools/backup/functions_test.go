@@ -16,7 +16,7 @@ func TestARestoredViewHasTheFunctionsThatItWasMadeWith(t *testing.T) {
 		all   = `SELECT concat_ws(' ', p."a WITH ("::date, r."a WITH ("::date, r.count) FROM "x AS y" p, rolled r`
 		want  = "2026-02-01 2026-02-01 0"
 	)
-	source := nodetest.Start(t, 1, nodetest.Unfinalized)
+	source := nodetest.Start(t, 1, nodetest.AtVersion6)
 	original := source.Connect(0)
 	copyOfSource := func() *pgx.Conn {
 		to := nodetest.Start(t, 1)

@@ -93,7 +93,7 @@ func TestATableRestoredOverItsNamesakeIsByPlantIfThatWas(t *testing.T) {
 
 func TestOnlyABackupFromBeforeGrantsOpensSmallTablesToLimitedUsers(t *testing.T) {
 	t.Parallel()
-	c := nodetest.Start(t, 1, nodetest.Unfinalized)
+	c := nodetest.Start(t, 1, nodetest.AtVersion6)
 	connection := c.Connect(0)
 	mustRun(t, connection, "CREATE TABLE notes (n int)", "CREATE TABLE report (plant text)", "CREATE USER ann PASSWORD 'a'", "SELECT shoal.limit_to_plants('ann', ARRAY['p'])")
 	if _, restored := copyCluster(t, c); valueOf(t, restored, allGrants) != "notes ann" {

@@ -18,7 +18,7 @@ func TestARestoreGivesAClusterOnlySegmentsThatAllItsNodesCanRead(t *testing.T) {
 	if _, err := backup.Write(t.Context(), client.Target{source.SQLURL(0)}, dir, backup.Options{}); err != nil {
 		t.Fatal(err)
 	}
-	for format, adjust := range map[segment.Format][]func(*node.Config){segment.Plain: {nodetest.Unfinalized}, segment.Summarized: nil} {
+	for format, adjust := range map[segment.Format][]func(*node.Config){segment.Plain: {nodetest.AtVersion6}, segment.Summarized: nil} {
 		c := nodetest.Start(t, 1, adjust...)
 		if _, err := backup.Restore(t.Context(), client.Target{c.SQLURL(0)}, dir, backup.Options{}); err != nil {
 			t.Fatal(err)

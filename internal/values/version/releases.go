@@ -24,7 +24,8 @@ var releases = [...]Release{
 	{Program{"0.3.0", 0, 0}, 4, 3, 3},
 	{Program{"0.4.0", V5, V5}, 5, 4, 4},
 	{Program{"0.5.0", V5, V6}, 5, 4, 5},
-	{Program{"0.6.0", V6, V7}, StoreFormat, MetaFormat, BackupFormat},
+	{Program{"0.6.0", V6, V7}, 5, 4, 5},
+	{Program{"0.7.0", V7, V8}, StoreFormat, MetaFormat, BackupFormat},
 }
 
 // Own returns the program that is running.

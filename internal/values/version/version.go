@@ -17,6 +17,8 @@ const (
 	V6 Cluster = 6
 	// V7 is the version that release 0.6.0 adds.
 	V7 Cluster = 7
+	// V8 is the version that release 0.7.0 adds.
+	V8 Cluster = 8
 )
 
 // Program describes one build of the program.

@@ -10,6 +10,9 @@ import (
 // Unfinalized starts a cluster at the last release's version, as if all nodes had just been upgraded.
 func Unfinalized(config *node.Config) { config.FoundAt = version.Own().Oldest }
 
+// AtVersion6 starts a cluster at the version that release 0.5.0 left, as if all nodes had stopped and been upgraded.
+func AtVersion6(config *node.Config) { config.FoundAt = version.V6 }
+
 // Finalize raises the cluster to this release's version.
 func (c *Cluster) Finalize(slot int) {
 	c.t.Helper()
