@@ -35,10 +35,6 @@ type total struct {
 // extremes holds ranks, which compare without a branch.
 type extremes struct{ least, most int64 }
 
-// moments sums the distances from origin, and their squares. The origin lies among the values,
-// so large and nearly equal ones lose no digits, and merging needs no division.
-type moments struct{ count, origin, distances, squares float64 }
-
 type ends struct {
 	firstTime, lastTime int64
 	first, last         float64
@@ -123,11 +119,9 @@ func (t *Table) AddReadings(cells []int32, times []int64, values []float64) {
 	if all := t.moments; len(all) > 0 {
 		for i, cell := range cells {
 			m := &all[cell]
-			if m.count == 0 {
-				m.origin = values[i]
+			if m.add(values[i]); isPowerOfTwo(m.count) && m.count >= fewValues {
+				m.recenter()
 			}
-			distance := values[i] - m.origin
-			m.count, m.distances, m.squares = m.count+1, m.distances+distance, m.squares+distance*distance
 		}
 	}
 	if len(t.ends) > 0 {
@@ -200,18 +194,6 @@ func (t *total) add(other total) { t.count, t.sum = t.count+other.count, t.sum+o
 
 func (e *extremes) merge(other extremes) {
 	e.least, e.most = min(e.least, other.least), max(e.most, other.most)
-}
-
-func (m *moments) merge(other *moments) {
-	switch {
-	case m.count == 0:
-		*m = *other
-	case other.count > 0:
-		gap := other.origin - m.origin
-		shifted := other.distances + other.count*gap
-		m.squares += other.squares + gap*(other.distances+shifted)
-		m.count, m.distances = m.count+other.count, m.distances+shifted
-	}
 }
 
 func (e *ends) merge(other *ends) {
@@ -303,11 +285,8 @@ func (t *Table) Summaries(out []scan.Summary) {
 		out[i].Min, out[i].Max = unrank(e.least), unrank(e.most)
 	}
 	for i, m := range t.moments {
-		out[i].Spread = max(0, m.squares-m.distances*(m.distances/max(m.count, 1)))
-		// Whoever merges spreads takes the means from the sums, and this one has more digits.
-		if sum := math.FMA(m.origin, m.count, m.distances); sum-sum == 0 {
-			out[i].Sum = sum
-		}
+		// Whoever merges spreads takes the means from the sums, so those need all the digits that can be had.
+		out[i].Spread, out[i].Sum = m.spread(), m.betterSum(out[i].Sum)
 	}
 	for i, e := range t.ends {
 		out[i].FirstTime, out[i].LastTime, out[i].First, out[i].Last = e.firstTime, e.lastTime, e.first, e.last

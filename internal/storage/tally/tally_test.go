@@ -3,6 +3,8 @@ package tally
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
+	"strconv"
 	"testing"
 
 	"shoal/internal/contract/scan"
@@ -66,5 +68,60 @@ func TestPrefetchingMoreThanATableKeepsDoesNothing(t *testing.T) {
 	table.Prefetch(0, 128, ^scan.Need(0))
 	if table.Keeps() != scan.NeedCount|scan.NeedSum {
 		t.Errorf("the table keeps %b", table.Keeps())
+	}
+}
+
+func TestAnOutlierCostsNoDigitsWhereverItComes(t *testing.T) {
+	const count, run, usual = 4_000_000, 1000, 20.5
+	all := scan.NeedSum | scan.NeedSpread
+	ways := map[string]func(*Table, []float64){
+		"as readings": func(whole *Table, values []float64) { whole.AddReadings(make([]int32, len(values)), nil, values) },
+		"as cells": func(whole *Table, values []float64) {
+			var singles Table
+			singles.Reset(len(values), all)
+			for i, value := range values {
+				singles.AddSummary(i, &scan.Summary{Count: 1, Sum: value})
+				whole.AddRun(0, &singles, i, i+1)
+			}
+		},
+	}
+	for name, add := range ways {
+		for _, outlier := range []float64{9.9e37, -4294967295} {
+			for _, place := range []int{0, 1, count - 1} {
+				var whole Table
+				whole.Reset(1, all)
+				for first := 0; first < count; first += run {
+					values := slices.Repeat([]float64{usual}, run)
+					if place/run == first/run {
+						values[place%run] = outlier
+					}
+					add(&whole, values)
+				}
+				var got [1]scan.Summary
+				whole.Summaries(got[:])
+				sum, spread := outlier+usual*(count-1), (outlier-usual)*(outlier-usual)*(count-1)/count
+				if math.Abs(got[0].Sum/sum-1) > 1e-9 || math.Abs(got[0].Spread/spread-1) > 1e-9 {
+					t.Errorf("%s with %g at %d: the sum is %g and the spread %g, want %g and %g", name, outlier, place, got[0].Sum, got[0].Spread, sum, spread)
+				}
+			}
+		}
+	}
+}
+
+func BenchmarkSpreads(b *testing.B) {
+	for _, cellCount := range []int{1, 128} {
+		b.Run(strconv.Itoa(cellCount), func(b *testing.B) {
+			cells, values := make([]int32, 4096), make([]float64, 4096)
+			for i := range cells {
+				cells[i], values[i] = int32(i%cellCount), rand.Float64()
+			}
+			var part, whole Table
+			part.Reset(cellCount, scan.NeedSpread)
+			whole.Reset(cellCount, scan.NeedSpread)
+			for b.Loop() {
+				part.AddReadings(cells, nil, values)
+				whole.AddRun(0, &part, 0, cellCount)
+			}
+		})
 	}
 }
