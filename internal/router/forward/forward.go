@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"shoal/internal/router/admission"
 	"shoal/internal/router/ask"
@@ -76,6 +77,8 @@ func (f *Forwarder) gather(ctx context.Context, request *protocol.ReadRequest, r
 			return err
 		}
 		onward.Stamp = reply.Reading.Stamp
+		// The asker allows its guess to be as far behind as it has waited, so the time must have gone on during the work.
+		defer func(read time.Duration) { reply.Reading.Wall += (f.Scheduler.Now() - read).Microseconds() }(f.Scheduler.Now())
 	}
 	var asked tiling.SpanSet
 	for _, next := range request.Pieces {

@@ -216,7 +216,7 @@ type ReadReply struct {
 	Waits waits.Times
 	// Relayed is the number of other nodes that a relay asked, for so many Ranges.
 	Relayed, Ranges int
-	// Reading is what a relay read from the clock, without its SafeWall, if the query had no stamp.
+	// Reading is what a relay read from the clock, without its SafeWall, if the query had no stamp. Its Wall is that of the reply.
 	Reading clock.Reading
 }
 

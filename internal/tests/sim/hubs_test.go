@@ -108,6 +108,20 @@ func TestAHubWithAnOldCatalogStillEndsAWrongGuess(t *testing.T) {
 	})
 }
 
+func TestASlowScanHidesNoStepOfTheWallClocksFromAGuess(t *testing.T) {
+	for _, step := range []time.Duration{0, 50 * time.Millisecond, -time.Second} {
+		stage(t, firstQuiet, func(s *scene) {
+			s.useHubs()
+			for _, n := range s.nodes {
+				n.wallOffset, n.scanDelay = step, 300*time.Millisecond
+			}
+			if err := s.guessing(firstQuiet)(); (step == 0 && err != nil) || (step != 0 && !errors.Is(err, backend.ErrWrongGuess)) {
+				t.Errorf("after a step of %v, a query ended with %v", step, err)
+			}
+		})
+	}
+}
+
 func TestALostMajorityMultipliesNoMessages(t *testing.T) {
 	tier.Long(t)
 	const quietNodes, interval, outage = 10, time.Millisecond, 4 * time.Second
