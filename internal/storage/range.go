@@ -20,6 +20,7 @@ import (
 	"shoal/internal/storage/series"
 	"shoal/internal/storage/writer"
 	"shoal/internal/system/cpu"
+	"shoal/internal/system/stall"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -143,6 +144,7 @@ func (s *Store) newRange(id topology.RangeID, span keys.Span, h header, groups g
 // publish shows readers the range as the applier has it.
 func (r *Range) publish() {
 	r.groupsShared, r.hiddenChanged = true, false
+	stall.Here()
 	r.published.Store(&contents{
 		groups: r.groups, rows: r.rows.Layers(),
 		tables: r.tables, dropped: r.dropped, freed: r.freed, sealed: r.sealed, oldest: r.oldest, change: r.store.change.Load(),

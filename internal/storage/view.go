@@ -18,6 +18,7 @@ import (
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
+	"shoal/internal/system/stall"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -108,7 +109,9 @@ func (r *Range) Open(read Read) (*View, error) {
 	v.sealing, v.uncertain = read.sealing, read.Uncertain
 	v.source, v.lacksBlocks = r, !r.history.Complete() && !IsMigrated(r)
 	v.flattenings = s.flattenings.end.Load()
+	stall.Here()
 	v.contents, v.whole, v.rangeSpan, v.prefetched = r.published.Load(), read.Span == r.span, r.span, 0
+	stall.Here()
 	if err := s.Err(); err != nil {
 		v.Close()
 		return nil, err

@@ -49,7 +49,7 @@ func (b *batch) Derived(read scan.RowRead, key scan.DerivedKey) scan.Derived {
 		r.derived[r.derivedCount] = derivedRead{read.Table, key.Hash}
 		r.derivedCount++
 	}
-	return l.Derived(read.Columns, key, b.view.stamp)
+	return b.group.Rows.Derived(l, read.Columns, key, b.view.stamp)
 }
 
 func (b *batch) KeepDerived(read scan.RowRead, key scan.DerivedKey, value scan.DerivedValue, bytes int) {

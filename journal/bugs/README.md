@@ -4,6 +4,9 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 
 ## Queries and limits
 
+- [A join showed rows from after its snapshot](a-join-showed-rows-from-after-its-snapshot.md)
+- [An outlier shifted a bucket's sum, mean and deviation](an-outlier-shifted-a-buckets-mean.md)
+- [A slow scan hid a step of the clocks from a guessed `now()`](a-slow-scan-hid-a-step-of-the-clocks.md)
 
 ## Requests, locks and feeds
 

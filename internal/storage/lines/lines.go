@@ -12,6 +12,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/series"
+	"shoal/internal/system/stall"
 	"shoal/internal/values/catalog"
 )
 
@@ -149,6 +150,7 @@ func (l *Line) Derived(key scan.DerivedKey) scan.DerivedValue {
 	for i := range l.derived {
 		if d := l.derived[i].Load(); d != nil && d.key == key {
 			touch(&d.used, l.used.Load()+1)
+			stall.Here()
 			return d.value
 		}
 	}

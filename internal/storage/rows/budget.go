@@ -7,6 +7,7 @@ import (
 	"weak"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/system/stall"
 	"shoal/internal/values/catalog"
 )
 
@@ -85,6 +86,7 @@ func (b *Budget) Put(c *Cache, id catalog.TableID, devices int, from *Builder, w
 	if !whole {
 		from = nil
 	}
+	stall.Here()
 	c.put(id, t, from, number)
 	b.charge(c)
 	return t

@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/prefetch"
+	"shoal/internal/system/stall"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
@@ -87,6 +88,7 @@ func (c *Cache) Ledger(id catalog.TableID, stamp topology.Stamp, devices int) *L
 	if l != nil {
 		c.touch(ledgerPart)
 	}
+	stall.Here()
 	return l
 }
 

@@ -119,7 +119,7 @@ func TestDerivedValuesAreKeptOnceAskedTwiceAndOutliveTheirTable(t *testing.T) {
 	r := newOneRow(t, budget)
 	r.startRead(25)()
 	key, before, read := scan.DerivedKey{Plan: t, Args: "open", Hash: 7}, budget.Bytes(), scan.AllRows(1)
-	find := func(key scan.DerivedKey) scan.Derived { return r.ledger(25).Derived(read.Columns, key, 25) }
+	find := func(key scan.DerivedKey) scan.Derived { return r.cache.Derived(r.ledger(25), read.Columns, key, 25) }
 	if find(key).Wanted {
 		t.Error("a key is wanted at first sight")
 	}
@@ -189,5 +189,29 @@ func TestAColumnDoesNotKeepTheKindOfRowsThatAreGone(t *testing.T) {
 	r.startRead(25)()
 	if r.set(30, want); r.firstColumn(35) != want {
 		t.Errorf("read %v, want %v", r.firstColumn(35), want)
+	}
+}
+
+func TestAReaderThatFellBehindIsNotGivenALaterValue(t *testing.T) {
+	key, read := scan.DerivedKey{Plan: t, Hash: 7}, scan.AllRows(1)
+	for name, meanwhile := range map[string]func(*oneRow){
+		"the ledger went on":       func(*oneRow) {},
+		"the ledger was evicted":   func(r *oneRow) { r.cache.drop(ledgerPart) },
+		"the ledger was made anew": func(r *oneRow) { r.cache.drop(ledgerPart); r.startRead(25)() },
+		"the list of changes was trimmed": func(r *oneRow) {
+			for i := range topology.Stamp(2 * mostChanges) {
+				r.set(40+i, types.NewInt(3), types.NewInt(1))
+			}
+		},
+	} {
+		r := newOneRow(t, &Budget{limitBytes: 1 << 20})
+		r.startRead(25)()
+		early := r.ledger(25)
+		r.set(30, types.NewInt(2), types.NewInt(1))
+		r.budget.KeepDerived(&r.cache, r.ledger(35), read, key, 35, someValue{}, 100)
+		meanwhile(r)
+		if found := r.cache.Derived(early, read.Columns, key, 25); found.Value != nil && !found.Stale.Has(0) {
+			t.Errorf("%s: a value from after a change passes for one from before it", name)
+		}
 	}
 }

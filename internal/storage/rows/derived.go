@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/system/stall"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
@@ -16,7 +17,7 @@ const (
 	rememberedMisses = 16
 )
 
-// derivedSet is what queries have computed from a table's rows. A value is kept once its key has
+// derivedSet is what queries have computed from a table's rows. All copies of a ledger share it, and it changes. A value is kept once its key has
 // been missed twice, so keys that never come again displace nothing. The hashes are only hints.
 type derivedSet struct {
 	hashes [derivedValues]atomic.Uint32
@@ -32,29 +33,42 @@ type derived struct {
 	bytes int
 }
 
-// Derived is scan.DerivingBatch.Derived, at a stamp that the ledger serves.
-func (l *Ledger) Derived(columns scan.Columns, key scan.DerivedKey, stamp topology.Stamp) (found scan.Derived) {
+// Derived is scan.DerivingBatch.Derived, at a stamp that a ledger from c serves.
+func (c *Cache) Derived(l *Ledger, columns scan.Columns, key scan.DerivedKey, stamp topology.Stamp) scan.Derived {
 	set := l.derived
-	for i := range set.hashes {
-		if set.hashes[i].Load() != key.Hash {
-			continue
-		}
-		d := set.values[i].Load()
-		if d == nil || d.key != key {
-			continue
-		}
-		kept := topology.Stamp(d.stamp.Load())
-		if kept < l.floor {
-			return scan.Derived{Wanted: true}
-		}
-		found = scan.Derived{Value: d.value, Stale: l.Between(kept, stamp, columns)}
-		// A value stays above the floor for as long as it is used.
-		if last := len(l.changes) - 1; found.Stale.IsEmpty() && stamp > kept && last >= 0 && l.changes[last].reach > kept {
-			d.stamp.Store(uint64(stamp))
-		}
-		return found
+	d := set.find(key)
+	if d == nil {
+		return scan.Derived{Wanted: set.missed[key.Hash%rememberedMisses].Swap(key.Hash) == key.Hash}
 	}
-	return scan.Derived{Wanted: set.missed[key.Hash%rememberedMisses].Swap(key.Hash) == key.Hash}
+	kept := topology.Stamp(d.stamp.Load())
+	stall.Here()
+	// A ledger is sure to list only the changes up to the stamps that were closed before it was loaded.
+	if kept > stamp {
+		if l = c.Peek(l.id, stamp, int(l.devices)); l == nil || l.derived != set {
+			return scan.Derived{}
+		}
+	}
+	if kept < l.floor {
+		return scan.Derived{Wanted: true}
+	}
+	found := scan.Derived{Value: d.value, Stale: l.Between(kept, stamp, columns)}
+	// A value stays above the floor for as long as it is used.
+	if last := len(l.changes) - 1; found.Stale.IsEmpty() && stamp > kept && last >= 0 && l.changes[last].reach > kept {
+		d.stamp.Store(uint64(stamp))
+	}
+	return found
+}
+
+func (s *derivedSet) find(key scan.DerivedKey) *derived {
+	for i := range s.hashes {
+		if s.hashes[i].Load() != key.Hash {
+			continue
+		}
+		if d := s.values[i].Load(); d != nil && d.key == key {
+			return d
+		}
+	}
+	return nil
 }
 
 // PrefetchDerived starts to load a table's value whose key has that hash.

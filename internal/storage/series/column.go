@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/system/stall"
 	"shoal/internal/values/topology"
 )
 
@@ -94,6 +95,7 @@ func (v *version) fill(l *log) {
 		v.latest.Store(added.To)
 	}
 	v.lastStamp.Store(uint64(l.stamp(n - 1)))
+	stall.Here()
 	v.length.Store(int32(n))
 }
 
@@ -184,6 +186,7 @@ func (s Snapshot) entries() *log { return new(s.log.prefix(s.filled)) }
 // Snapshot returns what has been published. Any goroutine may call it.
 func (c *Column) Snapshot() Snapshot {
 	v := c.shared.Load()
+	stall.Here()
 	return Snapshot{v, int(v.length.Load())}
 }
 

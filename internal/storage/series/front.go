@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/system/stall"
 )
 
 // The commonest window slides with the clock and runs to the present. A front page has all that such windows need while
@@ -56,6 +57,7 @@ func (x *index) offerFront(p *page) {
 	case first.window.To+1 != p.window.From && second.used.Load() < first.used.Load():
 		place = 1
 	}
+	stall.Here()
 	x.fronts[place].Store(p)
 }
 

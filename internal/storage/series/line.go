@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/prefetch"
+	"shoal/internal/system/stall"
 	"shoal/internal/values/topology"
 )
 
@@ -193,6 +194,7 @@ func (r *Reader) addTimeline(f *frame, read *LineRead, classes *LineClasses) (do
 			continue
 		}
 		if place, oldest = &l.timelines[i], never; read.Window.From >= t.tiers.from && f.need&^t.tiers.need == 0 && !t.spent.Load() {
+			stall.Here()
 			return t.read(r, f, read), nil
 		}
 		break
@@ -216,6 +218,7 @@ func (r *Reader) addTimeline(f *frame, read *LineRead, classes *LineClasses) (do
 	t, err := r.buildTimeline(read, classes, from, need)
 	if t != nil {
 		all.AddLineBytes(t.bytes())
+		stall.Here()
 		place.Store(t)
 	}
 	return false, err

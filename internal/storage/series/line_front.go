@@ -11,6 +11,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/prefetch"
 	"shoal/internal/storage/tally"
+	"shoal/internal/system/stall"
 	"shoal/internal/values/topology"
 )
 
@@ -194,6 +195,7 @@ func (r *Reader) addPartByFront(f *frame, part partRead, fronts *linePart, edge 
 		}
 		return err
 	}
+	stall.Here()
 	place.Store(p)
 	if !p.serves(r, f, part) {
 		return r.addPartPlainly(f, part)
