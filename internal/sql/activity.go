@@ -142,6 +142,9 @@ func (x *execution) Warn(message string) { x.warn(pgerrcode.Warning, message) }
 
 // Signal implements builtin.Signaler.
 func (x *execution) Signal(pid uint32, terminate bool) (found bool, err error) {
+	if err := x.CheckWanted(); err != nil {
+		return false, err
+	}
 	signal := activity.Signal{PID: pid, Terminate: terminate}
 	signal.From, signal.Admin = x.Caller()
 	found, err = x.Sessions().Send(x.ctx, signal)

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -18,8 +19,6 @@ const maxAdvisoryLocks = 16
 // advisoryLock is one that a session holds.
 type advisoryLock struct {
 	commit.Claim
-	// since is a version of the catalog that is older than the lock.
-	since uint64
 	// times counts the takings that the session must undo, and inTransaction is set if it has another until its transaction ends.
 	times         int
 	inTransaction bool
@@ -28,7 +27,7 @@ type advisoryLock struct {
 // LockAdvisory implements builtin.Advisor.
 func (x *execution) LockAdvisory(key string, waits, forTransaction bool) (bool, error) {
 	s := x.session
-	if err := cmp.Or(x.authorize(catalog.WriteRole), x.catalog.CheckV7("an advisory lock")); err != nil {
+	if err := cmp.Or(x.authorize(catalog.WriteRole), x.catalog.CheckV7("an advisory lock"), x.CheckWanted()); err != nil {
 		return false, err
 	}
 	lock := s.advisory[key]
@@ -43,7 +42,7 @@ func (x *execution) LockAdvisory(key string, waits, forTransaction bool) (bool, 
 		if s.advisory == nil {
 			s.advisory = map[string]*advisoryLock{}
 		}
-		s.advisory[key], lock.since = lock, x.config().Schema.Catalog().Version
+		s.advisory[key] = lock
 	}
 	if forTransaction {
 		lock.inTransaction = true
@@ -83,14 +82,33 @@ func (s *Session) releaseAdvisory(patience time.Duration, change func(*advisoryL
 	}
 }
 
-// checkAdvisory fails, once, if the session's node could not renew one of its locks, which another may then have taken.
-func (s *Session) checkAdvisory(stored *catalog.Catalog) error {
-	for key, lock := range s.advisory {
-		if stored != nil && stored.Version > lock.since && !lock.StandsIn(stored) {
-			lock.times, lock.inTransaction = 0, false
-			s.releaseAdvisory(0, func(*advisoryLock) {})
-			return sqlstate.Errorf(pgerrcode.LockNotAvailable, "the session has lost the advisory lock %s, because its node could not renew that in time", key)
-		}
+// claims lists the session's locks, for its writes to depend on.
+func (s *Session) claims() (all []backend.Claim) {
+	for _, lock := range s.advisory {
+		all = append(all, lock.Claim.Claim)
 	}
-	return nil
+	return all
+}
+
+// checkAdvisory fails, once, if the session's node could not renew one of its locks, which another may then have taken.
+func (s *Session) checkAdvisory() error {
+	err := backend.Author{Claims: s.claims()}.CheckClaims(s.newestCatalog())
+	s.noteForAdvisory(err)
+	return err
+}
+
+// noteForAdvisory takes the outcome of a statement or a commit, before that releases any lock.
+func (s *Session) noteForAdvisory(err error) {
+	if err == nil || len(s.advisory) == 0 {
+		return
+	}
+	lost, _ := errors.AsType[backend.ClaimLostError](err)
+	s.releaseAdvisory(0, func(lock *advisoryLock) {
+		if sqlstate.Is(err, sqlstate.OutcomeUnknown) {
+			lock.NoteDoubt()
+		}
+		if lock.Key == lost.Key {
+			lock.times, lock.inTransaction = 0, false
+		}
+	})
 }

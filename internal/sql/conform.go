@@ -180,7 +180,7 @@ func (x *execution) dropBuilding(built []catalog.TableID) {
 	x.session.abandonPending(backend.Forever)
 	ctx := backend.Afresh(context.WithoutCancel(x.ctx))
 	_ = commit.AwaitClaims(ctx, func() error {
-		return x.changeCatalog(ctx, func(c *catalog.Catalog) error {
+		return x.tidyCatalog(ctx, func(c *catalog.Catalog) error {
 			draft := catalog.Draft{Base: c.Clone(), Edited: c}
 			for _, table := range c.Tables {
 				table.Rules.Indexes = append([]catalog.Index(nil), slices.DeleteFunc(slices.Clone(table.Rules.Indexes), func(index catalog.Index) bool {

@@ -206,7 +206,7 @@ func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder, moreFollows
 		return err
 	}
 	// A node that was paused within the input need not go on.
-	if err := x.session.checkDeadline(x.ctx); err != nil {
+	if err := x.CheckWanted(); err != nil {
 		return err
 	}
 	x.last = x.last && !moreFollows()

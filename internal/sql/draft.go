@@ -47,7 +47,7 @@ func (x *execution) ChangeDraft(edit func(*catalog.Catalog) error) error {
 // CheckWritable implements system.Session.
 func (x *execution) CheckWritable(command string) error { return x.checkWritable(command) }
 
-// errNeedsBarrier refuses to remove a table of rows at once.
+// errNeedsBarrier refuses to remove a table at once. Only a lock keeps a removal that is held up from taking later writes.
 var errNeedsBarrier = errors.New("the edit needs a barrier")
 
 // editCatalog changes the catalog, at once or when the transaction commits. Unless the action is audit.None,
@@ -74,7 +74,7 @@ func (x *execution) editAtOnce(ctx context.Context, edit func(*catalog.Catalog) 
 			if err := edit(c); err != nil {
 				return err
 			}
-			if len(slices.DeleteFunc(draft.Removed(), commit.HasReadings)) > 0 {
+			if len(draft.Removed()) > 0 {
 				return errNeedsBarrier
 			}
 			return commit.CheckUnclaimed(c, 0, draft)
@@ -154,5 +154,5 @@ func (x *execution) renewSnapshot(uses *dependencies) error {
 		err.Hint = sqlstate.RetryHint
 		return err
 	}
-	return x.authorize(x.session.transaction.role)
+	return cmp.Or(x.authorize(x.session.transaction.role), x.CheckWanted())
 }

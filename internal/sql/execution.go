@@ -159,6 +159,7 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 	ctx, task := x.ctx, x.session.task
 	x.draws.Begin(x.source, &x.session.message.drawn)
 	tag, err := x.planAndRun(p, args)
+	x.session.noteForAdvisory(err)
 	if x.saved {
 		x.session.Pause()
 		x.ctx, x.session.task = ctx, task
@@ -327,10 +328,8 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	if len(args) != len(s.parameters) {
 		return "", sqlstate.Errorf(pgerrcode.UndefinedParameter, "the statement has %d parameters, and %d were given", len(s.parameters), len(args))
 	}
-	if x.session.advisory != nil {
-		if err := x.session.checkAdvisory(x.snapshot.Catalog); err != nil {
-			return "", err
-		}
+	if err := x.admit(s); err != nil {
+		return "", err
 	}
 	if x.mayMissRevocation(s) {
 		x.session.refreshRights(x.ctx)
@@ -368,6 +367,19 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 		return "", err
 	}
 	return s.run(x)
+}
+
+// admit fails if the session has lost what a statement relies on: its client, or an advisory lock.
+func (x *execution) admit(s *statement) error {
+	if len(x.session.advisory) > 0 && !s.endsTransaction {
+		if err := x.session.checkAdvisory(); err != nil {
+			return err
+		}
+	}
+	if s.changes {
+		return x.CheckWanted()
+	}
+	return nil
 }
 
 // emit sends rows of the result.
@@ -425,7 +437,18 @@ func (x *execution) ChangeCatalog(edit func(*catalog.Catalog) error) error {
 	return x.changeCatalog(x.ctx, edit)
 }
 
+// changeCatalog stores an edit, unless the statement has been given up or has lost a lock by the version that the edit follows.
 func (x *execution) changeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	return x.tidyCatalog(ctx, func(c *catalog.Catalog) error {
+		if err := edit(c); err != nil {
+			return err
+		}
+		return cmp.Or(x.session.author(nil).CheckClaims(c), x.session.checkWanted(ctx))
+	})
+}
+
+// tidyCatalog stores an edit whether or not the statement is still wanted. It is for taking back what that has begun.
+func (x *execution) tidyCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
 	x.session.recent = sharedSnapshot{}
 	return x.config().Schema.ChangeCatalog(ctx, x.session.asRole(x.role, edit))
 }

@@ -58,10 +58,10 @@ func (x *execution) mayStartAgain(p *Prepared) bool {
 	return p.statement.onlyReads && x.rows == 0 && !diverted
 }
 
-// admitWrite fails if another transaction has locked a table that the statement is about to write, or if its deadline has passed.
+// admitWrite fails if another transaction has locked a table that the statement is about to write.
 func (x *execution) admitWrite(table *catalog.Table) error {
 	t := &x.session.transaction
-	return cmp.Or(x.session.checkDeadline(x.ctx), x.mayWait(backend.AdmitWrite(x.session.author(nil), x.catalog, table.ID)), t.admitReadings(table))
+	return cmp.Or(x.mayWait(backend.AdmitWrite(x.session.author(nil), x.catalog, table.ID)), t.admitReadings(table))
 }
 
 // mayWait takes the error of a write that has told its client nothing. If a lock is the cause, it can run again on another snapshot.

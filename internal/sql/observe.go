@@ -141,7 +141,7 @@ func (x *execution) observe(p *Prepared, err error) {
 
 // ResetStatistics implements builtin.Statistics.
 func (x *execution) ResetStatistics() error {
-	if err := x.ConfirmAdmin(); err != nil {
+	if err := cmp.Or(x.ConfirmAdmin(), x.CheckWanted()); err != nil {
 		return err
 	}
 	if silent := x.Sessions().ResetTotals(x.ctx); len(silent) > 0 {

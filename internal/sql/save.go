@@ -51,7 +51,7 @@ func (s committing) ListRows(ctx context.Context, snapshot backend.Snapshot, tab
 // saved nothing, since clients take an ordinary error for a rollback.
 func (s *Session) save(ctx context.Context) error {
 	t := &s.transaction
-	if err := cmp.Or(s.checkAdvisory(s.newestCatalog()), s.closeRules(ctx, &t.Writes)); err != nil {
+	if err := cmp.Or(s.checkAdvisory(), s.closeRules(ctx, &t.Writes)); err != nil {
 		return err
 	}
 	rejections, savedMore, err := s.engine.committer.Save(ctx, &t.Work, committing{s}, s.author(t.named))

@@ -45,7 +45,7 @@ func (x *execution) admitCounter(s *catalog.Sequence) error {
 // as does a long script, or that is too old to be refused in time, is not charged for steps that end soon.
 func (x *execution) beginCounterChange(s *catalog.Sequence) error {
 	const bulkRows = 1000
-	if err := x.ctx.Err(); err != nil {
+	if err := cmp.Or(x.ctx.Err(), x.CheckWanted()); err != nil {
 		return err
 	}
 	x.session.Pause()
@@ -102,5 +102,5 @@ func (x *execution) SetValue(name string, value int64, used bool) error {
 	if used {
 		x.session.taken.NoteSet(a.Sequence(), value)
 	}
-	return a.Set(x.ctx, value, used)
+	return a.Set(x.ctx, x.session.author(nil), value, used)
 }

@@ -48,6 +48,8 @@ type statement struct {
 	readsTime bool
 	// onlyReads is set for a query that may start under a guessed snapshot.
 	onlyReads bool
+	// changes is set if it must not run once its client has given it up.
+	changes bool
 	// isQuery is set for any query by itself.
 	isQuery bool
 	// holdsQuery is set if the statement is or holds a query, INSERT, UPDATE or DELETE.
@@ -126,6 +128,7 @@ type planner struct {
 }
 
 func (p *planner) plan(tree *pg.Node) error {
+	p.changes = changesCluster(tree)
 	switch node := tree.Node.(type) {
 	case *pg.Node_TransactionStmt:
 		p.planTransaction(node.TransactionStmt)
@@ -211,6 +214,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 	p.columns = plan.Map(bound.Result, resultColumn)
 	query := newProgram(bound.Query)
 	p.hasEffects = hasEffects(bound.Query)
+	p.changes = p.changes || bound.Change != nil || bound.Locked != nil
 	if bound.Feed != nil {
 		query.feed, p.usesTables = newFeedPlan(p.catalog, bound), true
 	}

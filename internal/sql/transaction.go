@@ -151,14 +151,20 @@ func (s *Session) commit(ctx context.Context) error {
 			if err := s.confirmCommit(ctx); err != nil {
 				return err
 			}
-			if err := s.checkDeadline(ctx); err != nil {
+			if err := s.checkWanted(ctx); err != nil {
 				return err
 			}
 			return s.save(ctx)
 		})
 		if err != nil {
+			s.noteForAdvisory(err)
 			s.rollback()
 			return s.newestCatalog().PlantsOf(s.user, s.isToken).Redact(err)
+		}
+	} else if t.explicit && len(s.advisory) > 0 {
+		if err := s.checkAdvisory(); err != nil {
+			s.rollback()
+			return err
 		}
 	}
 	t.holdCursors(s.settings.current)

@@ -27,7 +27,7 @@ type Sender interface {
 
 // CheckWanted fails if the sender may have given the write up before a stamp, which the clock has reached.
 func (a Author) CheckWanted(now topology.Stamp) error {
-	if a.Deadline == 0 && a.Sender != nil && a.Sender.Gone() {
+	if a.Sender != nil && a.Sender.Gone() {
 		return sqlstate.Errorf(sqlstate.Overloaded, "the write's sender has closed its connection")
 	}
 	return a.Deadline.Check(now)

@@ -57,12 +57,14 @@ type Author struct {
 	Named *catalog.Catalog
 	// Holder, unless it is 0, is the key of the pending transaction whose locks the write may pass, which is its own.
 	Holder uint64
+	// Claims are the advisory locks of its session. It takes effect only while they stand.
+	Claims []Claim
 	// Restores marks a restore's own write, which its closed tables of rows take. Unless Only is 0, no other table takes it, nor that one once it is open.
 	Restores bool
 	Only     catalog.TableID
 	// Deadline is also the last stamp at which the write may commit rows, or decide to keep a reading as rejected. WriteOptions.Since covers only those that it saves.
 	Deadline Deadline
-	// Sender may be nil. If it has set no deadline, its leaving stands for one.
+	// Sender may be nil. Its leaving stands for a deadline.
 	Sender Sender
 }
 
@@ -102,7 +104,7 @@ func AdmitWrite(by Author, c *catalog.Catalog, tables ...catalog.TableID) error 
 			return errLocked("table %q is locked by another transaction's DROP, TRUNCATE, ALTER or LOCK TABLE", c.TableByID(id).Name)
 		}
 	}
-	return cmp.Or(CheckTables(c, tables...), CheckNames(by.Named, c, tables...))
+	return cmp.Or(by.CheckClaims(c), CheckTables(c, tables...), CheckNames(by.Named, c, tables...))
 }
 
 // TablesOf adds to tables those of some readings.

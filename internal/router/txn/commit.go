@@ -300,7 +300,7 @@ func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
 		// Nobody else proposes to commit, so the intents are dead even if they stay.
 		c.cleanUp(command.Decision{Outcome: command.Aborted})
 		if errors.Is(err, errOutlived) {
-			c.request.Deadline = c.floor + command.RequestLifetime
+			c.request.Deadline = c.withinSendersDeadline(c.floor + command.RequestLifetime)
 		}
 		return 0, err
 	}
@@ -337,7 +337,7 @@ func (c *commit) takeStep(ctx context.Context) error {
 	if err := c.checkTables(ctx); err != nil {
 		return err
 	}
-	if c.floor+command.RequestLifetime/2 > c.request.Deadline {
+	if c.floor+command.RequestLifetime/2 > c.ticket.Deadline {
 		return errOutlived
 	}
 	return nil

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -43,11 +44,12 @@ func (c *commit) takeTicket(ctx context.Context) {
 	} else {
 		c.ticket = backend.Ticket{Number: c.coordinator.scheduler.Random(), Deadline: ends, Taken: deadline.Of(ctx).Age()}
 	}
-	c.request = command.Request{Anchor: c.rows[0].Device, Deadline: c.ticket.Deadline}
-	// Ranges compare it with the commit's own stamp, so no pause gets rows past it.
-	if c.by.Deadline != 0 {
-		c.request.Deadline = min(c.request.Deadline, topology.Stamp(c.by.Deadline))
-	}
+	c.request = command.Request{Anchor: c.rows[0].Device, Deadline: c.withinSendersDeadline(c.ticket.Deadline)}
+}
+
+// withinSendersDeadline bounds a request's deadline. Ranges compare that with the commit's own stamp, so no pause gets rows past it.
+func (c *commit) withinSendersDeadline(ends topology.Stamp) topology.Stamp {
+	return min(ends, cmp.Or(topology.Stamp(c.by.Deadline), ends))
 }
 
 // newID returns the id of another attempt.

@@ -27,7 +27,7 @@ var errLapsed = sqlstate.Errorf(sqlstate.Conflict, "the transaction could not re
 // Pending is a transaction's entry in the catalog, which it renews until it ends. nil is none.
 type Pending struct {
 	key uint64
-	// recorded is set once the entry is known to have been stored, and decided once its verdict may have been.
+	// recorded is set once the entry is known to have been stored, and decided once only a verdict can tell what its rows have done.
 	recorded, decided bool
 	// locked lists the tables whose barriers have been raised, and explicit those of them that LOCK TABLE has named.
 	locked, explicit []catalog.TableID

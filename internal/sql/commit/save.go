@@ -41,18 +41,15 @@ type saver struct {
 	defined bool
 	// fresh lists the pending tables. Nobody else can see what is written to them.
 	fresh []catalog.TableID
-	// saved names the parts that others can see already, and inDoubt says that they may see one more.
+	// saved names the parts that others can see already, the last since savedAt. inDoubt says that they may see one more.
 	saved      []string
+	savedAt    time.Time
 	inDoubt    bool
 	rejections []backend.Rejection
 }
 
 // Save stores a transaction's work, and uses it up. It also reports whether that had any rows or definitions.
 func (e *Committer) Save(ctx context.Context, w *Work, s Session, by backend.Author) (_ []backend.Rejection, savedMore bool, _ error) {
-	if len(w.Writes.Readings) > 0 && (len(w.Writes.Log) > 0 || w.Catalog != nil) {
-		// A sender that leaves between two steps must not halve it.
-		by.Sender = nil
-	}
 	v := &saver{Work: w, Committer: e, session: s, by: by}
 	if err := v.save(ctx); err != nil {
 		return nil, false, v.fail(ctx, err)
@@ -64,7 +61,18 @@ func (e *Committer) Save(ctx context.Context, w *Work, s Session, by backend.Aut
 func (v *saver) author() backend.Author {
 	by := v.by
 	by.Holder = v.Pending.Holder()
+	if by.Sender != nil {
+		by.Sender = v
+	}
 	return by
+}
+
+// finishWithin is how soon after a step that others can see the next one goes ahead although its sender has left.
+const finishWithin = 5 * time.Second
+
+// Gone implements backend.Sender. A sender that leaves between two steps halves the commit only if that has stalled as well.
+func (v *saver) Gone() bool {
+	return (v.saved == nil || time.Since(v.savedAt) > finishWithin) && v.by.Sender.Gone()
 }
 
 func (v *saver) save(ctx context.Context) error {
@@ -89,14 +97,17 @@ func (v *saver) save(ctx context.Context) error {
 	return nil
 }
 
-// changeCatalog stores an edit, if the session may still do all that its transaction did.
+// changeCatalog stores an edit, if the session may still do all that its transaction did, and still wants to.
 func (v *saver) changeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
 	return AwaitClaims(ctx, func() error {
 		return v.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
 			if err := cmp.Or(v.session.Authorize(c), backend.CheckTables(c, v.Writes.Tables...), CheckUnclaimed(c, v.Pending.Holder(), v.draft)); err != nil {
 				return err
 			}
-			return edit(c)
+			if err := edit(c); err != nil {
+				return err
+			}
+			return cmp.Or(v.by.CheckClaims(c), v.by.CheckWantedNow(ctx, v.Reader.Snapshot))
 		})
 	})
 }
@@ -241,9 +252,7 @@ func (v *saver) saveOwnRows(ctx context.Context, step func() error) error {
 	if step == nil {
 		return v.SaveRows(ctx, v.author(), work)
 	}
-	// What the step saves must not be left alone, however long it takes.
 	by := v.author()
-	by.Deadline = 0
 	err := v.saveRowsAfter(ctx, by, backend.Prelude{Step: func() error {
 		if err := step(); err != nil {
 			return err
@@ -302,7 +311,7 @@ func (v *saver) saveNeeded(ctx context.Context, needed catalog.Changes) error {
 			return errLapsed
 		}
 		needed.Apply(c, v.Schema.Now())
-		return nil
+		return v.by.CheckClaims(c)
 	})
 	return v.note("new columns or options", err)
 }
@@ -310,7 +319,7 @@ func (v *saver) saveNeeded(ctx context.Context, needed catalog.Changes) error {
 // note records the outcome of a step that others can see, and returns its error.
 func (v *saver) note(part string, err error) error {
 	if err == nil {
-		v.saved = append(v.saved, part)
+		v.saved, v.savedAt = append(v.saved, part), time.Now()
 	}
 	v.inDoubt = sqlstate.Is(err, sqlstate.OutcomeUnknown)
 	return err
@@ -320,7 +329,12 @@ func (v *saver) saveReadings(ctx context.Context) (err error) {
 	if len(v.Writes.Readings) == 0 {
 		return nil
 	}
-	v.rejections, err = v.Writer.WriteReadings(ctx, v.Writes.Readings, backend.WriteOptions{By: v.author(), Since: v.Writes.since, Commits: true})
+	by := v.author()
+	if len(v.Writes.Log) > 0 || v.Pending != nil {
+		// Its leaving would stop the step halfway, and readings that come late undo no deletion.
+		by.Sender = nil
+	}
+	v.rejections, err = v.Writer.WriteReadings(ctx, v.Writes.Readings, backend.WriteOptions{By: by, Since: v.Writes.since, Commits: true})
 	switch refused := backend.CountRefused(v.rejections); {
 	case v.Pending != nil && !v.visible(backend.TablesOf(nil, v.Writes.Readings)):
 		return unseen(ctx, err)
@@ -344,7 +358,7 @@ func (v *saver) saveDefinitions(ctx context.Context) error {
 		if !c.EndPending(v.Pending.key, true, v.Schema.Now()) {
 			return errLapsed
 		}
-		return nil
+		return v.by.CheckClaims(c)
 	})
 }
 

@@ -64,7 +64,7 @@ func (a *Allotment) ReturnUnused(ctx context.Context) {
 	}
 	defer a.saving.Unlock()
 	// A failure only leaves a gap.
-	_ = a.change(ctx, a.writer, false, func(next int64) int64 {
+	_ = a.change(ctx, a.writer, nil, func(next int64) int64 {
 		if next == a.end && hiddenSets(a.stored) == a.hiddenSets {
 			return a.next
 		}
@@ -81,7 +81,7 @@ func (a *Allotment) CheckBounds(value int64) error {
 }
 
 // Set empties the allotment, and makes the sequence go on at a value, or after it if that is used.
-func (a *Allotment) Set(ctx context.Context, value int64, used bool) error {
+func (a *Allotment) Set(ctx context.Context, by backend.Author, value int64, used bool) error {
 	if a.next = a.end; used {
 		value = a.after(value, 1)
 	}
@@ -90,5 +90,5 @@ func (a *Allotment) Set(ctx context.Context, value int64, used bool) error {
 		return err
 	}
 	defer a.saving.Unlock()
-	return a.change(wait.rest(ctx), a.writer, true, func(int64) int64 { return value })
+	return a.change(wait.rest(ctx), a.writer, &by, func(int64) int64 { return value })
 }

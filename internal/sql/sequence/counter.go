@@ -76,11 +76,15 @@ func hiddenSets(row []types.Value) (count int64) {
 	return count
 }
 
-// change replaces the next value with what to makes of it. sets says that values below the old one may be in use. The caller holds saving.
-func (c *counter) change(ctx context.Context, w backend.Writer, sets bool, to func(next int64) int64) (err error) {
+// change replaces the next value with what to makes of it. setter is nil but for setval, after which values below
+// the old one may be in use. The caller holds saving.
+func (c *counter) change(ctx context.Context, w backend.Writer, setter *backend.Author, to func(next int64) int64) (err error) {
 	end := c.progress.follow(backend.TimesheetOf(ctx))
 	defer func() { end(err) }()
-	m := rowOf(c.sequence)
+	m, sets, by := rowOf(c.sequence), setter != nil, backend.Author{}
+	if sets {
+		by.Claims, by.Deadline, by.Sender = setter.Claims, setter.Deadline, setter.Sender
+	}
 	for range maxAttempts {
 		state := stateIn(c.stored, c.sequence)
 		next := to(state.Next)
@@ -96,7 +100,7 @@ func (c *counter) change(ctx context.Context, w backend.Writer, sets bool, to fu
 		} else if state.SetBacks > 0 {
 			m.New = append(m.New, types.NewInt(state.SetBacks))
 		}
-		_, err := w.Save(ctx, []backend.Mutation{m}, backend.Author{})
+		_, err := w.Save(ctx, []backend.Mutation{m}, by)
 		conflict, lost := errors.AsType[*backend.ConflictError](err)
 		switch {
 		case err == nil:
@@ -127,7 +131,7 @@ func (all *Counters) Raise(ctx context.Context, w backend.Writer, s *catalog.Seq
 	c := all.of(s)
 	c.saving.Lock()
 	defer c.saving.Unlock()
-	return c.change(ctx, w, false, func(next int64) int64 {
+	return c.change(ctx, w, nil, func(next int64) int64 {
 		if next > highest {
 			return next
 		}

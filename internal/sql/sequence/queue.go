@@ -117,7 +117,7 @@ func (c *counter) carryOut(ctx context.Context, w backend.Writer, own *draw) {
 		}
 		c.saving.Unlock()
 	}()
-	err = c.change(ctx, w, false, func(next int64) int64 {
+	err = c.change(ctx, w, nil, func(next int64) int64 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.open != nil {

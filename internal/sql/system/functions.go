@@ -107,7 +107,7 @@ func admitCall(s Session, name string) error {
 	if FunctionRole(name) != catalog.AdminRole {
 		return nil
 	}
-	if err := cmp.Or(s.ConfirmAdmin(), s.CheckCurrent(Schema+"."+name)); err != nil {
+	if err := cmp.Or(s.ConfirmAdmin(), s.CheckCurrent(Schema+"."+name), s.CheckWanted()); err != nil {
 		return err
 	}
 	return s.Audit(auditOf(name))

@@ -50,6 +50,8 @@ type Session interface {
 	CheckCurrent(function string) error
 	// CheckWritable fails in a transaction that may not write.
 	CheckWritable(command string) error
+	// CheckWanted fails if the client has given the statement up.
+	CheckWanted() error
 	// SafeNow returns the time that freeing goes by.
 	SafeNow() (int64, error)
 	// ConfirmAdmin fails unless the caller has the role admin at this moment.

@@ -68,5 +68,11 @@ func (f *Fence) Write(ctx context.Context, connection *pgx.Conn, statement func(
 		f.Close()
 		f.slowest = max(f.slowest, time.Since(sent))
 	}
+	if deadline != 0 && !connection.IsClosed() {
+		// It would refuse whatever the connection changes next, for any client of a pooler.
+		if _, failure := connection.Exec(ctx, "SELECT shoal.set_deadline(0)"); failure != nil {
+			_ = connection.Close(ctx)
+		}
+	}
 	return err
 }
