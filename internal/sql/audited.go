@@ -20,6 +20,10 @@ func (x *execution) Audit(action audit.Action) error {
 	return x.audited.Announce(x.ctx, x.session.actor(), action, x.asSent())
 }
 
+func (x *execution) announceDeletion(rows int) error {
+	return x.audited.AnnounceDeletion(x.ctx, x.session.actor(), rows, x.asSent())
+}
+
 // auditOutcome logs how a statement has ended.
 func (x *execution) auditOutcome(err error) {
 	if errors.Is(err, ErrAbandoned) {

@@ -69,7 +69,11 @@ func (c *planCache) find(current *catalog.Catalog, source *parse.Statement, decl
 }
 
 func (s *statement) matches(source *parse.Statement, declared []types.Type) bool {
-	return s.path == source.Path && s.literals.Fit(source.Literals) && slices.Equal(s.declared, declared)
+	return s.isForSenderOf(source) && s.literals.Fit(source.Literals) && slices.Equal(s.declared, declared)
+}
+
+func (s *statement) isForSenderOf(source *parse.Statement) bool {
+	return s.path == source.Path && s.limited == source.Limited
 }
 
 // knows reports whether some statement of the given shape has been parsed.

@@ -231,8 +231,8 @@ func (c *change) proposeAndWrite(x *execution) ([]*rowChange, error) {
 	if err := c.queryHidden(x, batch.add); err != nil {
 		return nil, err
 	}
-	if c.Kind == bind.Delete {
-		if err := x.audited.AnnounceDeletion(x.ctx, x.session.actor(), len(batch.changes), x.asSent()); err != nil {
+	if c.Kind == bind.Delete && !c.cascades() {
+		if err := x.announceDeletion(len(batch.changes)); err != nil {
 			return nil, err
 		}
 	}

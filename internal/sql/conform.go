@@ -178,16 +178,12 @@ func (x *execution) dropBuilding(built []catalog.TableID) {
 		return
 	}
 	x.session.abandonPending(backend.Forever)
-	ctx := backend.Afresh(context.WithoutCancel(x.ctx))
-	_ = commit.AwaitClaims(ctx, func() error {
-		return x.tidyCatalog(ctx, func(c *catalog.Catalog) error {
-			draft := catalog.Draft{Base: c.Clone(), Edited: c}
-			for _, table := range c.Tables {
-				table.Rules.Indexes = append([]catalog.Index(nil), slices.DeleteFunc(slices.Clone(table.Rules.Indexes), func(index catalog.Index) bool {
-					return index.IsUnfinished() && slices.Contains(built, index.ID)
-				})...)
-			}
-			return commit.CheckUnclaimed(c, 0, draft)
-		})
+	_ = x.tidyCatalog(backend.Afresh(context.WithoutCancel(x.ctx)), func(c *catalog.Catalog) error {
+		for _, table := range c.Tables {
+			table.Rules.Indexes = append([]catalog.Index(nil), slices.DeleteFunc(slices.Clone(table.Rules.Indexes), func(index catalog.Index) bool {
+				return index.IsUnfinished() && slices.Contains(built, index.ID)
+			})...)
+		}
+		return nil
 	})
 }

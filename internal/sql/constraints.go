@@ -85,7 +85,15 @@ func (c *change) keepRules(x *execution, writes *commit.WriteSet, changes []*row
 	if err == nil && alone {
 		err = k.Close()
 	}
+	if err == nil && c.cascades() {
+		err = x.announceDeletion(k.Deleted)
+	}
 	return err
+}
+
+// cascades reports whether foreign keys may add to the rows that the statement deletes. keepRules then announces them all.
+func (c *change) cascades() bool {
+	return c.Kind == bind.Delete && slices.ContainsFunc(c.Table.Rules.References, func(r catalog.Reference) bool { return r.Key.OnDelete == catalog.Cascade })
 }
 
 // canRevise reports whether the conflicts of a statement that is a whole transaction are all over rows that it has proposed.

@@ -53,6 +53,11 @@ func (d *dependencies) add(c *catalog.Catalog, name string) {
 	}
 }
 
+func (d *dependencies) has(name string) bool {
+	_, found := d.relations[name]
+	return found
+}
+
 // fits reports whether planning the statement against c would give the same plan.
 func (s *statement) fits(c *catalog.Catalog) bool {
 	if c.Version != privateVersion && c.Version == s.version {

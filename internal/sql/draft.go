@@ -68,17 +68,15 @@ func (x *execution) editCatalog(action audit.Action, text string, edit func(*cat
 
 // editAtOnce commits a definition by itself. It needs no lock, since no write can come between it and its commit.
 func (x *execution) editAtOnce(ctx context.Context, edit func(*catalog.Catalog) error) error {
-	return commit.AwaitClaims(x.ctx, func() error {
-		return x.changeCatalog(ctx, func(c *catalog.Catalog) error {
-			draft := catalog.Draft{Base: c.Clone(), Edited: c}
-			if err := edit(c); err != nil {
-				return err
-			}
-			if len(draft.Removed()) > 0 {
-				return errNeedsBarrier
-			}
-			return commit.CheckUnclaimed(c, 0, draft)
-		})
+	return x.changeCatalog(ctx, func(c *catalog.Catalog) error {
+		draft := catalog.Draft{Base: c.Clone(), Edited: c}
+		if err := edit(c); err != nil {
+			return err
+		}
+		if len(draft.Removed()) > 0 {
+			return errNeedsBarrier
+		}
+		return nil
 	})
 }
 
@@ -137,8 +135,15 @@ func (x *execution) snapshotCatalog() (*catalog.Catalog, error) {
 }
 
 // renewCatalog gives a running statement a new snapshot.
-func (x *execution) renewCatalog() (err error) {
+func (x *execution) renewCatalog() error {
+	return x.renewCatalogFor(func(string) bool { return false })
+}
+
+func (x *execution) renewCatalogFor(concerns commit.Concern) (err error) {
 	if x.snapshot, err = x.config().Reader.Snapshot(x.ctx); err == nil {
+		err = x.makeWhole(concerns)
+	}
+	if err == nil {
 		x.catalog, err = x.snapshotCatalog()
 	}
 	return err
@@ -146,7 +151,7 @@ func (x *execution) renewCatalog() (err error) {
 
 // renewSnapshot is renewCatalog for a statement whose plan must fit that too.
 func (x *execution) renewSnapshot(uses *dependencies) error {
-	if err := x.renewCatalog(); err != nil {
+	if err := x.renewCatalogFor(uses.has); err != nil {
 		return err
 	}
 	if !uses.holdIn(x.catalog) {

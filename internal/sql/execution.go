@@ -15,6 +15,7 @@ import (
 	"shoal/internal/sql/audit"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/commit"
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/pgcatalog"
@@ -176,7 +177,10 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 	err = x.withCause(err)
 	x.observe(p, err)
 	x.auditOutcome(err)
-	if err != nil {
+	switch {
+	case errors.Is(err, ErrAbandoned):
+		return err
+	case err != nil:
 		return x.plants.Redact(err)
 	}
 	return x.sink.Complete(tag)
@@ -226,8 +230,8 @@ func (x *execution) planAndRun(p *Prepared, args []types.Value) (tag string, err
 	return x.runUnlocked(p, args)
 }
 
-// plan brings p's plan up to date, and takes a snapshot if it needs one.
-func (x *execution) plan(p *Prepared) error {
+// planAtSnapshot brings p's plan up to date, and takes a snapshot if it needs one.
+func (x *execution) planAtSnapshot(p *Prepared) error {
 	t := &x.session.transaction
 	x.catalog = cmp.Or(t.Catalog, x.config().Schema.Catalog())
 	err := x.replan(p)
@@ -274,8 +278,8 @@ func (x *execution) takeOwnTime(s *statement) bool {
 }
 
 func (x *execution) replan(p *Prepared) error {
-	p.source.Path = x.SearchPath()
-	if p.statement != nil && p.statement.path == p.source.Path && p.statement.fits(x.catalog) {
+	p.source.Path, p.source.Limited = x.SearchPath(), x.isLimited()
+	if p.statement != nil && p.statement.isForSenderOf(p.source) && p.statement.fits(x.catalog) {
 		return nil
 	}
 	declared := p.declared
@@ -448,9 +452,13 @@ func (x *execution) changeCatalog(ctx context.Context, edit func(*catalog.Catalo
 }
 
 // tidyCatalog stores an edit whether or not the statement is still wanted. It is for taking back what that has begun.
+// It waits a little for the transactions that are in its way.
 func (x *execution) tidyCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
-	x.session.recent = sharedSnapshot{}
-	return x.config().Schema.ChangeCatalog(ctx, x.session.asRole(x.role, edit))
+	s := x.session
+	s.recent = sharedSnapshot{}
+	return commit.AwaitClaims(ctx, func() error {
+		return x.config().Schema.ChangeCatalog(ctx, s.asRole(x.role, commit.Unclaimed(s.transaction.Pending.Holder(), edit)))
+	})
 }
 
 // SafeNow implements system.Session.

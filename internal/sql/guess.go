@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/commit"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/settings"
 	"shoal/internal/values/sqlstate"
@@ -37,6 +38,9 @@ func (x *execution) guess(p *Prepared) bool {
 	}
 	x.catalog = snapshot.Catalog
 	if x.replan(p) != nil || !p.statement.onlyReads || x.checkRestored(p.statement) != nil {
+		return false
+	}
+	if c := x.catalog; len(c.Pending) > 0 && commit.Redefining(c, 0, p.statement.concerns(c)) != nil {
 		return false
 	}
 	x.snapshot, s.tookSnapshot = snapshot, true

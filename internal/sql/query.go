@@ -215,6 +215,9 @@ func (p *planner) planExplain(node *pg.ExplainStmt) error {
 		return sqlstate.NotSupported("EXPLAIN of shoal.changes")
 	}
 	p.run = func(x *execution) (tag string, err error) {
+		if err := x.checkCountsShown(); analyze && err != nil {
+			return "", err
+		}
 		compiled, env, indexes, err := x.runnable(query)
 		if err != nil {
 			return "", err

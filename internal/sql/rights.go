@@ -48,6 +48,23 @@ func (s *Session) rightsIn(c *catalog.Catalog) rights {
 	return rights{c, s.role(c), c.PlantsOf(s.user, s.isToken), who}
 }
 
+// isLimited reports whether the session is limited to plants, in the statement's catalog or in a newer one.
+func (x *execution) isLimited() bool {
+	s := x.session
+	return x.catalog.PlantsOf(s.user, s.isToken) != nil || s.newestCatalog().PlantsOf(s.user, s.isToken) != nil
+}
+
+// checkCountsShown refuses to tell how many rows a plan meets, if some of those are of a table that is open only through a view.
+func (x *execution) checkCountsShown() error {
+	r := x.session.rights
+	for i := 0; i < len(x.smallReads) && r.plants != nil; i++ {
+		if read := x.smallReads[i]; !r.in.Grants(read.WithoutViews(), r.who) {
+			return sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: EXPLAIN ANALYZE would count rows of %s that the granted view leaves out", read.Table.Name)
+		}
+	}
+	return nil
+}
+
 // mayMissRevocation reports whether the statement's snapshot is an old one, or it needs a right and has no snapshot.
 func (x *execution) mayMissRevocation(s *statement) bool {
 	if x.snapshot.Catalog == nil {

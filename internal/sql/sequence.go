@@ -17,7 +17,8 @@ func (x *execution) allotment(function, name string) (*sequence.Allotment, error
 	}
 	owner, err := sequence.Owner(x.catalog, name)
 	if err == nil {
-		err = cmp.Or(x.authorize(catalog.WriteRole), x.checkWritable(function), x.admitCounter(owner.Sequence))
+		mayInsert := x.catalog.RoleFor(catalog.Insert, x.catalog.TableOfSequence(owner.Sequence))
+		err = cmp.Or(x.authorize(catalog.WriteRole|mayInsert), x.checkWritable(function), x.admitCounter(owner.Sequence))
 	}
 	if own := x.session.transaction.Catalog; err == nil && own != nil {
 		// A cursor can be older than its transaction's restart of the sequence.

@@ -22,15 +22,18 @@ import (
 // statement is what is known of a text before it runs. It is immutable once built.
 type statement struct {
 	// The statement is right for texts of its shape whose literals fit, with these
-	// declared parameter types and this path, under this version of the catalog. If it has dependencies, it
+	// declared parameter types, this path and this kind of sender, under this version of the catalog. If it has dependencies, it
 	// is also right under any other that agrees on those.
 	literals     bind.Literals
 	declared     []types.Type
 	path         pgcatalog.SearchPath
+	limited      bool
 	version      uint64
 	dependencies *dependencies
 	// reads has the relations that any of its queries names.
 	reads []string
+	// showsDefinitions is set if one reads pg_catalog or information_schema.
+	showsDefinitions bool
 	// unfilled names a view among those, or under them, that has not been refreshed yet.
 	unfilled string
 
@@ -80,7 +83,7 @@ func (e *Engine) statement(effort *plan.Effort, c *catalog.Catalog, source *pars
 	}
 	p := &planner{effort: effort, catalog: c, source: source, varied: e.cache.varied(source.Shape), statement: &statement{
 		literals: bind.PinAll(source.Literals), declared: slices.Clone(declared), parameters: slices.Clone(declared),
-		path: source.Path, version: c.Version, role: catalog.AnyRole, shape: observedShape(source),
+		path: source.Path, limited: source.Limited, version: c.Version, role: catalog.AnyRole, shape: observedShape(source),
 	}}
 	if err := p.plan(tree); err != nil {
 		return nil, err
@@ -213,7 +216,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 	p.size, p.readsTime = p.size+bound.Size+bound.ConstantBytes/plan.PartBytes, bound.ReadsTime
 	p.columns = plan.Map(bound.Result, resultColumn)
 	query := newProgram(bound.Query)
-	p.hasEffects = hasEffects(bound.Query)
+	p.hasEffects, p.showsDefinitions = hasEffects(bound.Query), p.showsDefinitions || bound.ShowsDefinitions
 	p.changes = p.changes || bound.Change != nil || bound.Locked != nil
 	if bound.Feed != nil {
 		query.feed, p.usesTables = newFeedPlan(p.catalog, bound), true

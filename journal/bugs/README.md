@@ -13,6 +13,11 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 
 ## Definitions and access
 
+- [A commit took back a limit to plants](a-commit-took-back-a-limit.md)
+- [A definition widened a grant](a-definition-widened-a-grant.md)
+- [An error showed rows that a granted view leaves out](an-error-showed-rows-that-a-view-leaves-out.md)
+- [Limits to plants and the audit log missed three paths](limits-and-the-audit-log-missed-three-paths.md)
+- [A migration was seen half done](a-migration-was-seen-half-done.md)
 
 ## Replication and recovery
 

@@ -61,6 +61,8 @@ type Statement struct {
 	Needs Needs
 	// SmallReads are what someone who is limited to plants needs grants for.
 	SmallReads []catalog.SmallRead
+	// ShowsDefinitions is set if it reads a table of pg_catalog or information_schema.
+	ShowsDefinitions bool
 	// ReadsTime is set if the result may depend on the present time.
 	ReadsTime bool
 	// Relations names the tables and views that the statement itself names.

@@ -128,10 +128,8 @@ func (b *binder) namedRelation(node *pg.RangeVar, s *scope) relation {
 		r = b.scan(table)
 	case view.IsRefreshed():
 		r = b.refreshedView(view)
-	case b.catalog.FrozenTable(name) != nil:
-		r, _ = b.rollup(view)
 	default:
-		r = b.expandView(view)
+		r = b.guardedView(view)
 	}
 	if width, limited := b.widths[name]; limited {
 		r.columns = r.columns[:min(len(r.columns), width)]
@@ -171,6 +169,7 @@ func visibleColumns(definitions []catalog.Column, columns []plan.Column) (visibl
 }
 
 func (b *binder) virtual(schema, name string, definitions []catalog.Column) relation {
+	b.statement.ShowsDefinitions = b.statement.ShowsDefinitions || schema != system.Schema
 	node := &plan.Virtual{Name: schema + "." + name, Columns: b.newColumns(definitions)}
 	return relation{node, visibleColumns(definitions, node.Columns)}
 }
@@ -178,8 +177,7 @@ func (b *binder) virtual(schema, name string, definitions []catalog.Column) rela
 func (b *binder) scan(table *catalog.Table) relation {
 	b.require(b.catalog.RoleFor(catalog.Select, table), NeedsData)
 	if table.Kind == catalog.GlobalTable && b.catalog != nil {
-		through := plan.Map(b.views, func(name string) *catalog.View { return b.catalog.Views[name] })
-		b.statement.SmallReads = append(b.statement.SmallReads, catalog.SmallRead{Table: table, Through: through})
+		b.statement.SmallReads = append(b.statement.SmallReads, catalog.SmallRead{Table: table, Through: b.guardedViews()})
 	}
 	node := &plan.Scan{Table: table, Columns: b.newColumns(table.Columns)}
 	key := plan.Map(table.PrimaryKey, func(position int) plan.Column { return node.Columns[position] })

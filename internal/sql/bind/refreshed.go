@@ -20,7 +20,7 @@ func (b *binder) refreshedView(view *catalog.View) relation {
 	}
 	reads := slices.Clip(b.statement.SmallReads)
 	r := b.scan(&view.Refresh.Rows)
-	through := append(plan.Map(b.views, func(name string) *catalog.View { return b.catalog.Views[name] }), view)
+	through := append(b.guardedViews(), view)
 	b.statement.SmallReads = append(reads, catalog.SmallRead{Table: &view.Refresh.Rows, Through: through})
 	for i := range r.columns {
 		r.columns[i].name = view.Columns[i].Name

@@ -114,6 +114,21 @@ func idsOf(tables []*catalog.Table) []catalog.TableID {
 	return plan.Map(tables, func(table *catalog.Table) catalog.TableID { return table.ID })
 }
 
+// Unclaimed makes an edit fail with a WaitError if it changes what a transaction other than own has claimed.
+// That one's commit would store the table, user or setting again as it had it.
+func Unclaimed(own uint64, edit func(*catalog.Catalog) error) func(*catalog.Catalog) error {
+	return func(c *catalog.Catalog) error {
+		if len(c.Pending) == 0 {
+			return edit(c)
+		}
+		draft := catalog.Draft{Base: c.Clone(), Edited: c}
+		if err := edit(c); err != nil {
+			return err
+		}
+		return CheckUnclaimed(c, own, draft)
+	}
+}
+
 // CheckUnclaimed fails if a transaction other than own has claimed one of a draft's subjects.
 func CheckUnclaimed(c *catalog.Catalog, own uint64, d catalog.Draft) error {
 	if len(c.Pending) == 0 {

@@ -24,10 +24,10 @@ import (
 //     definition can come in the way of its own. The tables that it will destroy are locked already,
 //     and every lock lasts until the last step.
 //  2. Its rows are checked and held.
-//  3. Whatever its writes need of the definitions is stored, and then its readings.
+//  3. Whatever its writes need of the definitions is stored, with new columns hidden, and then its readings.
 //  4. Its rows are committed, all at once.
 //  5. Its definitions are stored, all at once. If others can see those rows, this is certain by now:
-//     they come with a verdict, by which any node can take this step.
+//     they come with a verdict, by which any node can take this step. A reader that comes between the two waits for it: see Whole.
 //
 // Steps with nothing to do are left out. Readings that replace nothing follow the rows instead.
 type saver struct {
@@ -225,6 +225,8 @@ func (v *saver) saveWrites(ctx context.Context) error {
 	if decides {
 		m := verdict(v.Pending.key, verdictCommitted)
 		v.Writes.SetRow(MutationID(&m), m)
+		receipt := receiptRow(v.Pending.key)
+		v.Writes.SetRow(Identify(receipts, receipt), backend.Mutation{New: receipt})
 	}
 	err := v.saveOwnRows(ctx, third)
 	if decides {
@@ -313,7 +315,11 @@ func (v *saver) saveNeeded(ctx context.Context, needed catalog.Changes) error {
 		needed.Apply(c, v.Schema.Now())
 		return v.by.CheckClaims(c)
 	})
-	return v.note("new columns or options", err)
+	if len(v.Writes.Readings) == 0 {
+		// Only readings need more than hidden columns.
+		return unseen(ctx, err)
+	}
+	return v.note("options", err)
 }
 
 // note records the outcome of a step that others can see, and returns its error.

@@ -114,6 +114,7 @@ func (s *Statement) Role() catalog.Role {
 func (s *Statement) Apply(c *catalog.Catalog) (notices []string, err error) {
 	e := &editor{Statement: s, catalog: c}
 	s.Rewrite = nil
+	opened := c.Openings()
 	switch node := s.Tree.Node.(type) {
 	case *pg.Node_IndexStmt:
 		err = e.createIndex(node.IndexStmt)
@@ -156,6 +157,9 @@ func (s *Statement) Apply(c *catalog.Catalog) (notices []string, err error) {
 	}
 	if err == nil {
 		err = e.link()
+	}
+	if err == nil && s.Tree.GetGrantStmt() == nil {
+		e.endWidenedGrants(opened)
 	}
 	if s.Tree.GetCreateStmt() != nil || s.Tree.GetCreateTableAsStmt() != nil || s.Tree.GetAlterSystemStmt() != nil {
 		c.LogForBackups(s.Now)

@@ -1,6 +1,7 @@
 package define
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -120,4 +122,17 @@ func (e *editor) revokeSelect(relation string, grantees []catalog.Grantee, isNam
 		}
 	}
 	return nil
+}
+
+// endWidenedGrants follows a definition. It takes away the grants that would now open a table which they did not.
+func (e *editor) endWidenedGrants(before catalog.Openings) {
+	for _, w := range e.catalog.WidenedGrants(before) {
+		readers := e.catalog.ReadersOf(w.Relation)
+		*readers = without(*readers, func(who catalog.Grantee) bool { return slices.Contains(w.Readers, who) })
+		names := plan.Map(e.catalog.ReaderNames(w.Readers), func(name string) string { return cmp.Or(name, "PUBLIC") })
+		note := fmt.Sprintf("SELECT on %s is revoked from %s, because it would now show every plant's rows of %s; grant it again if that is meant",
+			w.Relation, strings.Join(names, ", "), w.Opens)
+		e.notices = append(e.notices, note)
+		e.catalog.Note("grant", "%s", note)
+	}
 }

@@ -151,6 +151,10 @@ func (p placer) place(n plan.Node) placed {
 	case *plan.Join:
 		return p.join(n)
 	case *plan.Limit:
+		if n.IsBarrier() {
+			// No condition moves from here on.
+			return p.place(n.Input)
+		}
 		return p.limit(n)
 	case *plan.With:
 		return placed{node: p.o.placeWith(n, p.central)}

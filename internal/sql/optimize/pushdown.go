@@ -39,6 +39,9 @@ func (o *optimizer) push(n plan.Node, conditions []plan.Expr) plan.Node {
 		n.Right = o.push(n.Right, renamed(below, n.Columns, n.Right.Output()))
 		return filtered(n, above)
 	default:
+		if limit, ok := n.(*plan.Limit); ok && limit.IsBarrier() {
+			return o.pushBarrier(limit, conditions)
+		}
 		through, ok := transparent(n)
 		if !ok {
 			return filtered(plan.Rewriter{Node: o.pushOwn}.InNode(n), conditions)

@@ -92,7 +92,8 @@ func (r *Rows) Defaults(item int) (count int) {
 // Select makes s the INSERT of one row. Its text is still that of all the rows, so
 // it must be Rebuilt before it is parsed.
 func (r *Rows) Select(row int, s *Statement) {
-	s.Text, s.Path, s.Shape, s.Literals = r.whole.Text, r.whole.Path, s.Shape[:0], s.Literals[:0]
+	s.Text, s.Path, s.Limited = r.whole.Text, r.whole.Path, r.whole.Limited
+	s.Shape, s.Literals = s.Shape[:0], s.Literals[:0]
 	for _, p := range [...]piece{r.head, r.rows[row], r.tail} {
 		s.Shape, s.Literals = append(s.Shape, p.shape...), append(s.Literals, p.literals...)
 	}
@@ -100,7 +101,7 @@ func (r *Rows) Select(row int, s *Statement) {
 
 // Rebuilt returns the statement that has the shape and the literals of s.
 func (s *Statement) Rebuilt() *Statement {
-	rebuilt := &Statement{Path: s.Path}
+	rebuilt := &Statement{Path: s.Path, Limited: s.Limited}
 	rebuilt.Scan(s.fill(func(literal int) string { return s.Literals[literal].Source }), 0)
 	return rebuilt
 }

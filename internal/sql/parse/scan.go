@@ -27,6 +27,8 @@ type Statement struct {
 	Parameters int
 	// Path is where its names are looked up. Whoever plans the statement sets it, and scanning leaves it alone.
 	Path pgcatalog.SearchPath
+	// Limited says that its sender is limited to plants. It is set with Path.
+	Limited bool
 	// Restored marks a definition that a backup has kept.
 	Restored bool
 

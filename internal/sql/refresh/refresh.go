@@ -21,6 +21,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/commit"
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/plan"
 	"shoal/internal/system/cpu"
@@ -158,7 +159,7 @@ func viewByID(c *catalog.Catalog, id catalog.TableID) *catalog.View {
 
 // begin takes a snapshot, and reads the view's state.
 func (v *viewRefresher) begin(ctx context.Context) (err error) {
-	if v.snapshot, err = v.Reader.Snapshot(ctx); err != nil {
+	if v.snapshot, err = v.wholeSnapshot(ctx); err != nil {
 		return err
 	}
 	if c := v.snapshot.Catalog; v.view == nil || c.Version != v.version {
@@ -168,6 +169,18 @@ func (v *viewRefresher) begin(ctx context.Context) (err error) {
 		return ErrDropped
 	}
 	return v.readState(ctx)
+}
+
+// wholeSnapshot returns one that has all or nothing of each commit which redefines what the view reads.
+func (v *viewRefresher) wholeSnapshot(ctx context.Context) (backend.Snapshot, error) {
+	snapshot, err := v.Reader.Snapshot(ctx)
+	if err != nil {
+		return snapshot, err
+	}
+	return (&commit.Committer{Reader: v.Reader, Schema: v.Schema}).Whole(ctx, snapshot, 0, func(name string) bool {
+		view := viewByID(snapshot.Catalog, v.id)
+		return view != nil && slices.Contains(snapshot.Catalog.RelationsUnder(view), name)
+	})
 }
 
 func (v *viewRefresher) readState(ctx context.Context) error {

@@ -30,7 +30,9 @@ func (k *Keeper) Apply(table *catalog.Table, changes []Change) error {
 	made := []batch{{table, changes}}
 	for i := 0; i < len(made); i++ {
 		b := made[i]
-		if err := k.Check(b.table, b.newRows()); err != nil {
+		rows := b.newRows()
+		k.Deleted += len(b.changes) - len(rows)
+		if err := k.Check(b.table, rows); err != nil {
 			return err
 		}
 		for i := range b.table.Rules.Indexes {

@@ -40,6 +40,8 @@ type Keeper struct {
 	Deferred func(*catalog.ForeignKey) bool
 	// Acted is set once a foreign key's action has read rows.
 	Acted bool
+	// Deleted counts the rows that Apply has seen go, with those of cascades.
+	Deleted int
 }
 
 // Plans keeps the compiled queries of tables, which never change once they are planned against. The zero value is empty.

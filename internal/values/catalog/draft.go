@@ -5,7 +5,6 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"strings"
 )
 
 // FirstPrivateID is where the ids start that a transaction gives out before it commits. No stored data has one.
@@ -26,6 +25,11 @@ func (c *Catalog) relation(name string) relation {
 	r := relation{Table: c.Tables[name], View: c.Views[name]}
 	if r.Table != nil {
 		r.Period = int64(c.Retention(r.Table.ID).Period)
+	}
+	if r.View != nil && r.View.Refresh.Filled {
+		// No definition says that.
+		r.View = new(*r.View)
+		r.View.Refresh.Filled = false
 	}
 	return r
 }
@@ -93,7 +97,7 @@ func (d Draft) Subjects() (subjects []Subject) {
 	names := d.relations()
 	for _, name := range slices.Clip(names) {
 		if view := d.Edited.Views[name]; view != nil {
-			names = append(append(names, namesOf(view.Uses)...), d.Edited.ViewsUnder(view)...)
+			names = append(names, d.Edited.RelationsUnder(view)...)
 		}
 		names = append(names, d.Edited.Tables[name].ownedNames()...)
 	}
@@ -130,6 +134,9 @@ func (d Draft) ApplyTo(c *Catalog, now int64) (clash Subject) {
 	changes.Apply(c, now)
 	if before.HasAdmin() && !c.HasAdmin() {
 		return usersSubject
+	}
+	if widened := c.WidenedGrants(before.Openings(), d.Edited.Openings()); widened != nil {
+		return relationSubject(widened[0].Relation)
 	}
 	return d.brokenLink(before, c, relations)
 }
@@ -364,21 +371,13 @@ func (d Draft) Needed(widened, chosen []TableID, hasReadings bool) (needed Chang
 	return needed
 }
 
-// withAdded returns a table's stored columns and some more. One whose name a stored column has yet to give up gets a numbered one meanwhile.
+// withAdded returns a table's stored columns and some more, which are hidden until the commit has ended.
+// Others' rows meanwhile get their defaults there, as the older rows do.
 func withAdded(stored, added []Column) []Column {
-	// longestStem leaves room for the number in an identifier.
-	const longestStem = 58
-	all := slices.Concat(stored, added)
-	has := func(columns []Column, name string) bool {
-		return slices.ContainsFunc(columns, func(c Column) bool { return c.Name == name })
-	}
-	for i, c := range added {
-		name := c.Name
-		for n := 1; has(stored, c.Name) && has(all, name); n++ {
-			name = fmt.Sprint(strings.ToValidUTF8(c.Name[:min(len(c.Name), longestStem)], ""), "_", n)
-		}
-		// The older rows get their values only with the commit.
-		all[len(stored)+i].Name, all[len(stored)+i].NotNull = name, c.NotNull && !c.Missing.IsNull()
+	all := slices.Clone(stored)
+	for _, c := range added {
+		c.Hidden, c.NotNull = true, c.NotNull && !c.Missing.IsNull()
+		all = append(all, c)
 	}
 	return all
 }

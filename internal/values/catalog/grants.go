@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -101,10 +102,33 @@ type SmallRead struct {
 	Through []*View
 }
 
+// refreshedView returns the view whose stored rows are read, or nil.
+func (r SmallRead) refreshedView() *View {
+	if n := len(r.Through); n > 0 && r.Through[n-1].Refresh.Rows.ID == r.Table.ID {
+		return r.Through[n-1]
+	}
+	return nil
+}
+
+// NeedsGrant reports whether the table is closed to those who are limited to plants.
+func (r SmallRead) NeedsGrant() bool { return !r.Table.IsByPlant() || r.refreshedView() != nil }
+
+// WithoutViews returns the read as it would be if a query had named the table, or the refreshed view, itself.
+func (r SmallRead) WithoutViews() SmallRead {
+	if view := r.refreshedView(); view != nil {
+		return SmallRead{r.Table, []*View{view}}
+	}
+	return SmallRead{Table: r.Table}
+}
+
 // Grants reports whether c lets someone who is limited to plants make a read that was planned under any version.
 func (c *Catalog) Grants(read SmallRead, who Grantee) bool {
 	if c.ClusterVersion < version.V7 {
 		return read.Table.wasOpenToAll()
+	}
+	if now := cmp.Or(c.TableByID(read.Table.ID), c.Tables[read.Table.Name]); now != nil && now.IsByPlant() && !read.Table.IsByPlant() {
+		// The plan reads every plant's rows, which no grant on that table opens any more.
+		return false
 	}
 	if now := c.TableByID(read.Table.ID); now != nil {
 		if now.Readers.Has(who) || now.ByPlant && read.Table.ByPlant {

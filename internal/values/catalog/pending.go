@@ -44,25 +44,41 @@ func (ch Changes) Apply(c *Catalog, now int64) {
 			c.SetRetention(next.Table.ID, r.WithPeriod(next.Retention.Period, now))
 		}
 	}
+	filled := map[TableID]bool{}
+	for _, view := range c.RefreshedViews() {
+		filled[view.Refresh.Rows.ID] = view.Refresh.Filled
+	}
 	for name, next := range ch.Relations {
 		if old := c.Tables[name]; old != nil && !kept[old.ID] {
 			delete(c.Retentions, old.ID)
 		}
 		setEntry(c.Tables, name, next.Table)
-		setEntry(c.Views, name, next.View)
+		if setEntry(c.Views, name, next.View); next.View.IsRefreshed() {
+			// A refresh or a recovery may have changed that meanwhile.
+			c.Views[name].Refresh.Filled = filled[next.View.Refresh.Rows.ID]
+		}
 	}
 	for name, user := range ch.Users {
-		plants := c.limitAwaiting(user)
-		setEntry(c.Users, name, user)
-		if plants != nil && user.Role != AdminRole {
-			c.Users[name].Plants = plants
-		}
+		c.putUser(name, user)
 	}
 	if ch.Settings != nil {
 		c.Settings = *ch.Settings
 		c.SetArchive(c.Settings.Archive)
 	}
 	c.Events = slices.Concat(c.Events, ch.Events)
+}
+
+// putUser stores or drops a user. A token of its name may be newer than the transaction, and neither escapes the other's limit.
+func (c *Catalog) putUser(name string, user *User) {
+	awaiting, wasLimited := c.limitAwaiting(user), c.PlantsOf(name, false) != nil
+	setEntry(c.Users, name, user)
+	switch token := c.Tokens[name]; {
+	case user == nil || token == nil:
+	case awaiting != nil && user.Role != AdminRole:
+		c.Users[name].Plants = awaiting
+	case !wasLimited && token.Plants == nil && token.Role != AdminRole:
+		token.Plants = user.Plants
+	}
 }
 
 // storedIDs returns the tables that c has under the names that change.
@@ -131,7 +147,21 @@ func (c *Catalog) EndPending(key uint64, commits bool, now int64) bool {
 	for _, next := range c.newTables(p) {
 		delete(c.Retentions, next.Table.ID)
 	}
+	for name := range p.Changes.Relations {
+		c.dropAdded(name)
+	}
 	return true
+}
+
+// dropAdded leaves the columns that a failed commit has stored as hidden like any that were dropped. Others' rows may have values there.
+func (c *Catalog) dropAdded(name string) {
+	table := c.Tables[name]
+	for i := 0; table != nil && i < len(table.Columns); i++ {
+		if column := table.Columns[i]; column.Hidden && column.Default != "" {
+			table.Columns = slices.Clone(table.Columns)
+			table.Columns[i].Default, table.Columns[i].NotNull = "", false
+		}
+	}
 }
 
 func (c *Catalog) pendingTable(id TableID) *Table {

@@ -80,3 +80,13 @@ func (c *Catalog) SequenceOwner(name string) *Column {
 	}
 	return nil
 }
+
+// TableOfSequence returns the table that has one of the catalog's sequences.
+func (c *Catalog) TableOfSequence(s *Sequence) *Table {
+	for table, column := range c.SequenceOwners() {
+		if column.Sequence == s {
+			return table
+		}
+	}
+	return nil
+}

@@ -26,3 +26,12 @@ func (c *Catalog) ViewsUnder(view *View) (names []string) {
 	}
 	return names
 }
+
+// RelationsUnder lists the tables and views that a view reads, directly or through others. It may name one several times.
+func (c *Catalog) RelationsUnder(view *View) []string {
+	names := namesOf(view.Uses)
+	for _, under := range c.ViewsUnder(view) {
+		names = append(names, namesOf(c.Views[under].Uses)...)
+	}
+	return names
+}

@@ -1,0 +1,112 @@
+package commit
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/sql/bind"
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/exec"
+	"shoal/internal/system/cpu"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
+)
+
+// A commit's rows are stored a step before its definitions, so a snapshot can have the one without the other. A reader that those
+// definitions concern looks for the commit's receipt among the rows. If it is there, the reader sees the last step taken, and starts again.
+
+// receipts has a row for each commit with a verdict. The verdict's own key is none that a query can look up.
+var receipts = &catalog.Table{
+	ID: catalog.SequenceTable, Kind: catalog.GlobalTable, PrimaryKey: []int{0, 1},
+	Columns: []catalog.Column{{Type: types.Text}, {Type: types.Int8}},
+}
+
+func receiptRow(key uint64) []types.Value {
+	return []types.Value{types.NewText("receipt"), types.NewInt(int64(key))}
+}
+
+// lastStepWait is how long a reader leaves the last step to the commit itself.
+const lastStepWait = 200 * time.Millisecond
+
+// Concern reports whether a reader depends on the table or view of some name.
+type Concern func(relation string) bool
+
+// Everything is the Concern of a reader that cannot tell.
+func Everything(string) bool { return true }
+
+// Redefining lists the pending commits, other than own, that will change what a reader depends on.
+func Redefining(c *catalog.Catalog, own uint64, concerns Concern) (keys []uint64) {
+	for key, p := range c.Pending {
+		for name := range p.Changes.Relations {
+			if key != own && concerns(name) {
+				keys = append(keys, key)
+				break
+			}
+		}
+	}
+	return keys
+}
+
+// Whole returns a snapshot, or else a later one, that has all or nothing of each commit that concerns a reader.
+func (e *Committer) Whole(ctx context.Context, snapshot backend.Snapshot, own uint64, concerns Concern) (backend.Snapshot, error) {
+	for _, key := range Redefining(snapshot.Catalog, own, concerns) {
+		committed, err := e.hasReceipt(ctx, snapshot, key)
+		if err == nil && !committed {
+			continue
+		}
+		if err == nil {
+			err = e.awaitLastStep(ctx, key)
+		}
+		if err == nil {
+			snapshot, err = e.Reader.Snapshot(ctx)
+		}
+		if err != nil {
+			return backend.Snapshot{}, err
+		}
+		return e.Whole(ctx, snapshot, own, concerns)
+	}
+	return snapshot, nil
+}
+
+func (e *Committer) hasReceipt(ctx context.Context, snapshot backend.Snapshot, key uint64) (found bool, _ error) {
+	row := receiptRow(key)
+	query, err := exec.Compile(nil, snapshot.Catalog.ClusterVersion, bind.Among(receipts, receipts.PrimaryKey, len(row)))
+	if err != nil {
+		return false, err
+	}
+	env := exec.Env{Functions: &builtin.Env{}, Reader: e.Reader, Snapshot: snapshot, Params: row}
+	err = query.Run(ctx, &env, func(rows [][]types.Value) error {
+		found = found || len(rows) > 0
+		return nil
+	})
+	return found, err
+}
+
+var errEnded = errors.New("the commit has ended")
+
+// awaitLastStep returns once the node's catalog has the definitions of a commit whose rows are stored.
+func (e *Committer) awaitLastStep(ctx context.Context, key uint64) error {
+	const poll = 2 * time.Millisecond
+	cpu.From(ctx).Pause()
+	for began := time.Now(); time.Since(began) < lastStepWait; {
+		if e.Schema.Catalog().Pending[key] == nil {
+			return nil
+		} else if !wait.Sleep(ctx, poll) {
+			return ctx.Err()
+		}
+	}
+	err := e.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		if !c.EndPending(key, true, e.Schema.Now()) {
+			// Of many readers, only the first writes.
+			return errEnded
+		}
+		return nil
+	})
+	if errors.Is(err, errEnded) {
+		return nil
+	}
+	return unseen(ctx, err)
+}

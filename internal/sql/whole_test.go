@@ -1,0 +1,80 @@
+package sql_test
+
+import (
+	"testing"
+
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/sqlstate"
+)
+
+// commitUpTo sends a COMMIT whose node dies before the write with some number, and reports whether it came so far.
+func commitUpTo(c *sqltest.Cluster, s *sqltest.Session, writes int, meanwhile func()) (died bool) {
+	c.BeforeWrite = func() error {
+		if writes--; writes > 0 {
+			return nil
+		}
+		if !died {
+			hook := c.BeforeWrite
+			died, c.BeforeWrite = true, nil
+			meanwhile()
+			c.BeforeWrite = hook
+		}
+		return sqlstate.Errorf(sqlstate.Unavailable, "the node is dead")
+	}
+	_, _ = s.Run("COMMIT")
+	return died
+}
+
+func TestAMigrationIsSeenWholeOrNotAtAllAtEveryStepOfItsCommit(t *testing.T) {
+	const (
+		tables = `CREATE TABLE jobs (id int PRIMARY KEY, hours int); CREATE TABLE done (id int PRIMARY KEY);
+			INSERT INTO jobs VALUES (1, 1), (2, 2); CREATE VIEW both_kinds AS SELECT id FROM jobs UNION ALL TABLE done`
+		move    = "; INSERT INTO done VALUES (1); DELETE FROM jobs WHERE id = 1"
+		columns = "(SELECT count(*) FROM information_schema.columns WHERE table_name IN ('jobs', 'fresh'))"
+	)
+	for _, test := range []struct{ migration, query, before, after string }{
+		{"ALTER TABLE jobs ALTER hours TYPE numeric" + move, "SELECT count(*) FROM both_kinds", "2", "2"},
+		{"ALTER TABLE jobs ALTER hours TYPE numeric" + move, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SELECT count(*) FROM both_kinds; COMMIT", "2", "2"},
+		{"ALTER TABLE jobs ADD cost int DEFAULT 0; UPDATE jobs SET cost = 80" + move, "SELECT * FROM jobs ORDER BY id", "1|1\n2|2", "2|2|80"},
+		{"ALTER TABLE jobs ADD cost int DEFAULT 0; UPDATE jobs SET cost = 80" + move, "SELECT count(*), " + columns + " FROM done", "0|2", "1|3"},
+		{"CREATE TABLE fresh AS SELECT 1 AS n" + move, "SELECT count(*), " + columns + " FROM done", "0|2", "1|3"},
+	} {
+		for died, writes := true, 1; died; writes++ {
+			onFakeClock(t, func(t *testing.T) {
+				c := sqltest.New(t)
+				s, reader := c.Session(t), c.Session(t)
+				s.Must(tables + "; COMMIT; BEGIN; " + test.migration)
+				look := func() {
+					want := map[string]string{"0": test.before, "1": test.after}[reader.Must("SELECT count(*) FROM done").String()]
+					expect(t, reader, test.query, want)
+				}
+				died = commitUpTo(c, s, writes, look)
+				look()
+			})
+		}
+	}
+}
+
+func TestAMigrationWhoseNodeDiedCanBeRunAgain(t *testing.T) {
+	const migration = "BEGIN; ALTER TABLE jobs ADD cost int NOT NULL DEFAULT 5; UPDATE jobs SET cost = 80 WHERE id = 1"
+	for died, writes := true, 1; died; writes++ {
+		onFakeClock(t, func(t *testing.T) {
+			c := sqltest.New(t)
+			s, other := c.Session(t), c.Session(t)
+			s.Must("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1)")
+			s.Must(migration)
+			died = commitUpTo(c, s, writes, func() { other.Must("INSERT INTO jobs (id) VALUES (2)") })
+			c.BeforeWrite = nil
+			for key := range c.Catalog().Pending {
+				if err := c.Engine.Settle(t.Context(), key); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if len(other.Must("TABLE jobs").Columns) == 1 {
+				other.Must(migration + "; COMMIT")
+			}
+			other.Must("INSERT INTO jobs (id) VALUES (2) ON CONFLICT DO NOTHING")
+			expect(t, other, "TABLE jobs ORDER BY id", "1|80\n2|5")
+		})
+	}
+}

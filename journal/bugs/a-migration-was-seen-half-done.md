@@ -1,0 +1,22 @@
+# A migration was seen half done
+
+Found by a model that tested 0.6.0 (D803, D814).
+
+**How it showed.** Beside a transaction that changed a column's type and moved a row to another table, queries counted that row twice or not at all. A node that died in a migration's commit left the new column with its default in every row.
+
+**Cause.** Rows commit in one step and definitions in the next, and a snapshot could fall between. New columns were stored a step before the rows, and never taken back.
+
+**Fix.** The commit writes a receipt with its rows. A reader whose snapshot has a pending commit that redefines something it uses looks the receipt up at that snapshot. If it is there, the reader waits for the definitions, stores them itself after 0.2 s, and takes another snapshot. Refreshed views do the same.
+New columns are stored as hidden, and stay so if the commit fails, like dropped ones. They keep their defaults meanwhile, since others' rows need them.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse such a commit | Every Django migration that changes a type also inserts its note |
+| Wait for any pending commit | Queries would wait up to 15 s for a dead node, even if it had committed nothing |
+| Ask for the verdict by a write that must fail, as sequences are read | Dashboards would abort the commit whose intent they met |
+| Plan against the pending definitions | A third kind of catalog, which writes and caches would have to know |
+| **A receipt that a query can read** | Chosen. It is one more row, which 0.6.0 ignores. A commit by a node of 0.6.0 has none, and is seen as before |
+
+**Tests.** `TestAMigrationIsSeenWholeOrNotAtAllAtEveryStepOfItsCommit`, `TestAMigrationWhoseNodeDiedCanBeRunAgain`.
+
+**Cost.** None unless a commit with rows and definitions is pending. The readers of its tables then make one more read, and cannot start on a guessed snapshot.
