@@ -174,6 +174,7 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 - [Deadlines for writes that are sent again](resending.md)
 - [A subscriber that acknowledges after the save](mqtt.md)
 - [A consumer that commits after the save](kafka.md)
+- [What a connector does with a message that it cannot read](unreadable-messages.md)
 - [Parquet, in as CSV and out through COPY](parquet.md)
 - [Holding backlogs at the door](doors.md)
 - [What made `untidy` slow](bursts.md)

@@ -280,6 +280,8 @@ const (
 	RejectedDoubtfulName   RejectReason = "doubtful name"
 	RejectedDoubtfulTime   RejectReason = "doubtful time"
 	RejectedDoubtfulStatus RejectReason = "doubtful status"
+	// RejectedUnreadable is for the texts in which StrayHost keeps a message that its sender could not turn into readings.
+	RejectedUnreadable RejectReason = "unreadable"
 	// RejectedGivenUp is for one that only memory had, since a recovery by release 0.4.0 had given up its segment.
 	RejectedGivenUp RejectReason = "given up"
 )

@@ -37,6 +37,8 @@ func (rejection Rejection) Explain() string {
 		return "repeat: its sender cannot tell whether it has sent this reading before"
 	case RejectedDoubtfulName, RejectedDoubtfulTime, RejectedDoubtfulStatus:
 		return string(rejection.Reason) + ": its sender could read it in more than one way"
+	case RejectedUnreadable:
+		return "unreadable: this keeps a message that its sender could not read"
 	case RejectedStray:
 		return "stray: " + rejection.Why
 	default:
@@ -45,7 +47,7 @@ func (rejection Rejection) Explain() string {
 }
 
 // SendersReasons are those for which a sender may have all of a post's readings kept apart.
-var SendersReasons = []RejectReason{RejectedRepeat, RejectedDoubtfulName, RejectedDoubtfulTime, RejectedDoubtfulStatus}
+var SendersReasons = []RejectReason{RejectedRepeat, RejectedDoubtfulName, RejectedDoubtfulTime, RejectedDoubtfulStatus, RejectedUnreadable}
 
 // Why a reading is inexact.
 const (

@@ -19,6 +19,7 @@ import (
 	"shoal/internal/system/memory"
 	"shoal/internal/system/monitor"
 	"shoal/internal/system/waits"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
 
@@ -165,6 +166,11 @@ func (a *api) write(w http.ResponseWriter, r *http.Request, p *post) *statusErro
 		if slices.Contains(backend.SendersReasons, backend.RejectReason(reason)) {
 			p.Reject = backend.RejectReason(reason)
 		}
+	}
+	if p.Reject == backend.RejectedUnreadable {
+		// Nothing says whose such a message is, so any sender keeps it in the one place, and in no other.
+		plant, _, _ := backend.StrayHost.Names()
+		p.Plants, p.Tags = catalog.Plants{plant}, nil
 	}
 	if p.Precision, err = lineproto.ParsePrecision(query.Get("precision")); err != nil {
 		return &statusError{http.StatusBadRequest, err}

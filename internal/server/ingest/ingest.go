@@ -67,9 +67,7 @@ type Post struct {
 	Connection backend.Sender
 	// Sender is the user or token, and Client its address.
 	Sender, Client string
-	// Itemized says that the sender wants the numbers of the deferred lines, and will keep those itself.
-	Itemized bool
-	// AwaitsTables says that it will keep a missing table's lines for however long.
+	// AwaitsTables says that the sender will keep a missing table's lines for however long.
 	AwaitsTables bool
 	Outcome
 	// linesBefore counts the lines of earlier parts.

@@ -22,6 +22,8 @@ type Outcome struct {
 	Deferred      int    `json:"deferred,omitempty"`
 	DeferredLines []int  `json:"deferred_lines,omitempty"`
 	DeferredFor   string `json:"deferred_for,omitempty"`
+	// MalformedLines has the numbers of the malformed ones if the post is Itemized.
+	MalformedLines []int `json:"malformed_lines,omitempty"`
 	// Lines holds the first few that went wrong, in order. One that its sender marked as bad has not.
 	Lines []lineproto.BadLine `json:"lines"`
 	// Untimed counts the lines with no timestamp that were not withheld. They would get another time if they were sent again.
@@ -101,6 +103,9 @@ func (p *Post) count(piece *lineproto.Batch, rejections []backend.Rejection, ref
 func (p *Post) countLines(piece *lineproto.Batch, refused []lineproto.BadLine) []lineproto.BadLine {
 	p.Malformed, p.RefusedLines = p.Malformed+piece.Malformed, p.RefusedLines+piece.Malformed
 	p.Forbidden = p.Forbidden || piece.Forbidden
+	for _, line := range piece.MalformedLines {
+		p.MalformedLines = append(p.MalformedLines, p.linesBefore+int(line))
+	}
 	for _, line := range piece.Deferred {
 		p.deferLine(line, piece.FirstDeferred[0].Reason)
 	}

@@ -47,8 +47,9 @@ type Batch struct {
 	InParts int
 	// Statuses counts those of the readings that keep a quality tag, and Untimed the body's lines that were given the present time.
 	Statuses, Untimed int
-	// Malformed counts the bad lines, and FirstMalformed lists the first ones.
+	// Malformed counts the bad lines, MalformedLines has their numbers if the rules say Itemized, and FirstMalformed lists the first ones.
 	Malformed      int
+	MalformedLines []int32
 	FirstMalformed []BadLine
 	// Deferred has the numbers of the lines that are sound, but wait for their table or for the right to their plant.
 	// FirstDeferred lists the first ones, and Forbidden says that one is of the second kind.
@@ -75,6 +76,8 @@ type Rules struct {
 	StraysInto *catalog.Table
 	// Reject, if set, has all readings rejected for that reason.
 	Reject backend.RejectReason
+	// Itemized says that the sender wants the numbers of the deferred and the malformed lines, and will keep those itself.
+	Itemized bool
 }
 
 // Decoder decodes bodies, and reuses its memory. The zero value is ready to use.
@@ -213,6 +216,9 @@ type deferral struct{ error }
 
 func (d *Decoder) reportMalformed(line int, err error) {
 	d.batch.Malformed, d.batch.FirstMalformed = d.batch.Malformed+1, listed(d.batch.FirstMalformed, line, err)
+	if d.rules.Itemized {
+		d.batch.MalformedLines = append(d.batch.MalformedLines, int32(line))
+	}
 }
 
 func listed(first []BadLine, line int, err error) []BadLine {

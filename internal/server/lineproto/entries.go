@@ -43,6 +43,18 @@ func FieldKeys(entry []byte) iter.Seq2[[]byte, bool] {
 	}
 }
 
+// DeviceOf returns an entry's tags plant, line and device, as far as it has them.
+func DeviceOf(entry []byte) (names [sensorTag]string) {
+	s := scanner{cursor: cursor{text: entry}}
+	for key, _ := s.measurement(); key != nil; {
+		var value []byte
+		if key, value, _ = s.tag(); roleOf(key) < sensorTag {
+			names[roleOf(key)] = string(value)
+		}
+	}
+	return names
+}
+
 var errOpenQuote = errors.New("a string is not closed")
 
 // skip moves past an entry. A string that a later line's quote has closed leaves the rest of that line

@@ -74,6 +74,7 @@ func (d *Decoder) Pieces(task *cpu.Task, body []byte, rules Rules) iter.Seq[*Bat
 				piece = d.batch
 			}
 			piece.Malformed, piece.FirstMalformed, piece.Untimed, piece.Last = totals.Malformed, totals.FirstMalformed, totals.Untimed, len(entries) == 0
+			piece.MalformedLines = totals.MalformedLines
 			piece.Deferred, piece.FirstDeferred, piece.Forbidden, piece.MissingTables = totals.Deferred, totals.FirstDeferred, totals.Forbidden, totals.MissingTables
 			if !yield(&piece) || piece.Last {
 				return

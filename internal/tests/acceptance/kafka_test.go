@@ -33,12 +33,12 @@ func TestNoRecordIsLostOrDoubledWhenAConsumerOrANodeIsKilled(t *testing.T) {
 		return process
 	}
 	consumer, s, sent := consume(), c.connect(t, 2), 0
-	// The records have no times, and many share a timestamp.
+	// The records have no times, and those of different devices share a timestamp.
 	send := func() {
 		var records []*kgo.Record
 		for end := sent + step; sent < end; sent++ {
 			record := kgo.KeyStringRecord(fmt.Sprint("p/l/", sent%devices), fmt.Sprintf(`{"a": %d}`, sent/devices))
-			record.Timestamp = time.UnixMilli(1710324000000 + int64(sent/100))
+			record.Timestamp = time.UnixMilli(1710324000000 + int64(sent/devices))
 			records = append(records, record)
 		}
 		check(t, producer.ProduceSync(t.Context(), records...).FirstErr())

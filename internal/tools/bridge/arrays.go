@@ -10,14 +10,13 @@ import (
 )
 
 // array holds back the readings whose elements give no time, as those may differ only in a key which names nothing,
-// such as a channel's number. None of them is then the sensor's value. Elements that repeat a time of their own are the cluster's conflicts.
+// such as a channel's number. None of them is then the sensor's value, even if they are equal, as counted parts are. Elements that repeat a time of their own are the cluster's conflicts.
 type array struct {
-	// element is the text of the current one, and position its place.
-	element  string
+	// position is the place of the current element, from 1.
 	position int
 	held     []heldFields
-	// first has the first element with each reading, and clashes marks those that another has too.
-	first   map[reading]string
+	// first has the place of the first element with each reading, and clashes marks those that another has too.
+	first   map[reading]int
 	clashes map[reading]bool
 }
 
@@ -35,15 +34,15 @@ type reading struct {
 
 func (a *array) hold(s *scope, text string, fields []member) {
 	if a.first == nil {
-		a.first, a.clashes = map[reading]string{}, map[reading]bool{}
+		a.first, a.clashes = map[reading]int{}, map[reading]bool{}
 	}
 	for _, each := range fields {
 		if !each.isPlain() || each.role == valueKey && s.names[SensorName] != "" {
 			continue
 		}
-		if r := (reading{s.names, each.key}); a.first[r] == "" {
-			a.first[r] = a.element
-		} else if a.first[r] != a.element {
+		if r := (reading{s.names, each.key}); a.first[r] == 0 {
+			a.first[r] = a.position
+		} else if a.first[r] != a.position {
 			a.clashes[r] = true
 		}
 	}
@@ -58,7 +57,6 @@ func (f *JSONFormat) walkArray(elements gjson.Result, s scope) {
 		case element.Type == gjson.Null:
 			return true
 		case hasObjects && element.Type == gjson.JSON:
-			s.array.element = element.Raw
 			f.walk(element, s)
 			return true
 		case !hasObjects:

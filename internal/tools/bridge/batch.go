@@ -3,6 +3,7 @@ package bridge
 import (
 	"bytes"
 	"fmt"
+	"sort"
 	"strconv"
 
 	"shoal/internal/server/ingest"
@@ -22,14 +23,16 @@ type Batch struct {
 	// Counts has the messages, and those that were missed. refusedBytes is the size of refused.
 	Counts       Counts
 	refusedBytes int
+	// lastRefusal is the cause of the last.
+	lastRefusal string
 }
 
 // Delivery is a message that the broker keeps until it is acknowledged.
 type Delivery struct {
 	Span
 	PacketID uint16
-	// IsOwed is false once its connection has ended.
-	IsOwed bool
+	// IsKept is false if the broker would not send it again after all. IsOwed is false once its connection has ended.
+	IsKept, IsOwed bool
 	// doubtful, unless it is 0, is the time of its lines that may repeat another message's.
 	Doubtful int64
 }
@@ -41,6 +44,12 @@ const AnyTime = -1
 type Span struct{ From, To int }
 
 func compareSpans(a, b Span) int { return a.From - b.From }
+
+// Leftover is an entry that is not saved yet. If it cannot be saved as it is, the lines of instead take its place.
+type Leftover struct {
+	Span
+	instead []byte
+}
 
 // Size is about the bytes that it holds.
 func (b *Batch) Size() int {
@@ -55,9 +64,9 @@ func (b *Batch) CheckRoom() error {
 	return nil
 }
 
-// Refuse keeps what cannot be read of a message. Past what a node would record, it only counts.
+// Refuse notes what cannot be read of a message, which KeepWhole must then keep. Past what a node would record, it only counts.
 func (b *Batch) Refuse(topic string, text []byte, cause error) {
-	b.Counts.Refused++
+	b.Counts.Refused, b.lastRefusal = b.Counts.Refused+1, fmt.Sprintf("%.500v", cause)
 	b.Record(topic, text, cause)
 }
 
@@ -103,6 +112,19 @@ func (b *Batch) EntriesOf(some Span) (entries []Span) {
 // Text returns that of some entries.
 func (b *Batch) Text(of Span) []byte { return b.Lines[of.From:of.To] }
 
+func (b *Batch) textOf(left Leftover) []byte {
+	if left.instead != nil {
+		return left.instead
+	}
+	return b.Text(left.Span)
+}
+
+// isKept reports whether the broker keeps an entry's message until it is acknowledged.
+func (b *Batch) isKept(entry Span) bool {
+	at := sort.Search(len(b.Deliveries), func(i int) bool { return b.Deliveries[i].To >= entry.To })
+	return at < len(b.Deliveries) && b.Deliveries[at].From <= entry.From && b.Deliveries[at].IsKept
+}
+
 // TimeOf returns that of the last of some entries, or 0 if there are none.
 func (b *Batch) TimeOf(entries Span) int64 {
 	text := b.Text(entries)
@@ -124,11 +146,11 @@ func (b *Batch) KeepOnly(from int, nanos int64) {
 }
 
 // Without returns the ids of the messages that are saved once all entries are but some, which are in order, and a batch of those.
-func (b *Batch) Without(deferred []Span) (saved []uint16, waiting Batch) {
+func (b *Batch) Without(deferred []Leftover) (saved []uint16, waiting Batch) {
 	isWaiting := map[uint16]bool{}
 	moveUpTo := func(end int) int {
 		for ; len(deferred) > 0 && deferred[0].To <= end; deferred = deferred[1:] {
-			waiting.Lines = append(waiting.Lines, b.Text(deferred[0])...)
+			waiting.Lines = append(waiting.Lines, b.textOf(deferred[0])...)
 		}
 		return len(waiting.Lines)
 	}

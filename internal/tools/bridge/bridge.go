@@ -4,7 +4,7 @@
 // Its invariants:
 //  1. A Poster has only one post in flight, and deferred lines lead each post. So messages are saved in the order that they were decoded.
 //  2. Every line has a timestamp before it is posted, so a post can be sent again to any node.
-//  3. What cannot be read is recorded as refused, and a reading that is in doubt is rejected.
+//  3. A message that cannot be read is kept whole or stays with its broker, and a reading that is in doubt is rejected.
 //
 // Each of its values belongs to one goroutine at a time.
 package bridge
@@ -38,8 +38,12 @@ type Settings struct {
 	Precision time.Duration
 	Zone      *types.Zone
 	Keys      Keys
-	Cluster   Cluster
-	Log       *slog.Logger
+	// KeepsUnreadable says that the flags are right, though no message may have been read with them.
+	KeepsUnreadable bool
+	// Patience, unless it is 0, is how long a request is tried before it fails with ErrCutOff, if no node answers any.
+	Patience time.Duration
+	Cluster  Cluster
+	Log      *slog.Logger
 }
 
 // Counts says what has become of the messages.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net/url"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -19,12 +20,25 @@ const (
 	doubtfulName
 	doubtfulTime
 	doubtfulStatus
+	// unreadable marks the lines that keep a whole message: see unreadable.go.
+	unreadable
 	doubtReasons
 )
 
-var rejectReasons = [doubtReasons]backend.RejectReason{doubtfulName: backend.RejectedDoubtfulName, doubtfulTime: backend.RejectedDoubtfulTime, doubtfulStatus: backend.RejectedDoubtfulStatus}
+var rejectReasons = [doubtReasons]backend.RejectReason{
+	doubtfulName: backend.RejectedDoubtfulName, doubtfulTime: backend.RejectedDoubtfulTime,
+	doubtfulStatus: backend.RejectedDoubtfulStatus, unreadable: backend.RejectedUnreadable,
+}
 
-func (r doubtReason) appendMark(lines []byte) []byte { return append(lines, "   "[:r]...) }
+func (r doubtReason) appendMark(lines []byte) []byte { return append(lines, "    "[:r]...) }
+
+// path is where lines with the mark are posted. A node that is yet to be upgraded may know only the reason "repeat".
+func (r doubtReason) path() string {
+	if r == notInDoubt {
+		return writePath
+	}
+	return repeatPath + "&reject=" + url.QueryEscape(string(rejectReasons[r]))
+}
 
 func reasonOf(entry []byte) doubtReason {
 	return doubtReason(len(entry) - len(bytes.TrimLeft(entry, " ")))
@@ -53,19 +67,17 @@ type notedDoubts struct {
 	keys  map[doubt]int
 }
 
-// noteDoubts records the causes of a message's doubts.
-func (f *JSONFormat) noteDoubts() {
+// note records the cause of a message's doubt, which may be nil.
+func (n *notedDoubts) note(out *Batch, m *Message, d *doubt) {
 	const mostKeys, mostOfEach = 100, 5
-	for _, d := range f.doubts {
-		if d == nil {
-			continue
-		}
-		if f.noted.keys == nil || time.Duration(f.m.Arrived-f.noted.since) > time.Minute {
-			f.noted = notedDoubts{f.m.Arrived, map[doubt]int{}}
-		}
-		if kind := (doubt{reason: d.reason, key: fmt.Sprintf("%.100s", d.key)}); f.noted.keys[kind] < mostOfEach && len(f.noted.keys) < mostKeys {
-			f.noted.keys[kind]++
-			f.out.Record(f.m.Topic, f.m.Payload, errors.New(string(rejectReasons[d.reason])+", kept in rejected_readings: "+d.cause))
-		}
+	if d == nil {
+		return
+	}
+	if n.keys == nil || time.Duration(m.Arrived-n.since) > time.Minute {
+		*n = notedDoubts{m.Arrived, map[doubt]int{}}
+	}
+	if kind := (doubt{reason: d.reason, key: fmt.Sprintf("%.100s", d.key)}); n.keys[kind] < mostOfEach && len(n.keys) < mostKeys {
+		n.keys[kind]++
+		out.Record(m.Topic, m.Payload, errors.New(string(rejectReasons[d.reason])+", kept in rejected_readings: "+d.cause))
 	}
 }

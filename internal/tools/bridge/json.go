@@ -31,7 +31,6 @@ type JSONFormat struct {
 	words  map[string]*word
 	// verdicts holds what some statuses have been found to mean.
 	verdicts map[string]verdict
-	noted    notedDoubts
 	lastKey  lineKey
 	// members has room for those of the object that is being read at each depth.
 	members [MaxDepth + 1][]member
@@ -142,6 +141,9 @@ func (f *JSONFormat) Decode(m *Message, out *Batch) {
 		return // That clears a retained message.
 	}
 	s := scope{Source: *m.Source}
+	if s.clock.last = cmp.Or(s.clock.last, m.Follows/1000); s.RecordKey != "" {
+		s.addLabel(recordKeyLabel, s.RecordKey)
+	}
 	text, isJSON := payload, json.Valid(payload)
 	if !isJSON {
 		text = nonFinite.ReplaceAllFunc(text, spellInJSON)
@@ -149,12 +151,33 @@ func (f *JSONFormat) Decode(m *Message, out *Batch) {
 	}
 	switch {
 	case isJSON:
-		f.read(m, out, gjson.ParseBytes(text), &s)
+		f.read(m, out, WithoutSchema(gjson.ParseBytes(text)), &s)
 	case cmp.Or(s.names[SensorName], s.Spare) != "" && bareWords.Match(payload):
 		f.read(m, out, gjson.Parse(`"`+string(payload)+`"`), &s)
 	default:
 		out.Refuse(m.Topic, m.Payload, fmt.Errorf("the message is not JSON: %w", json.Unmarshal(text, new(json.RawMessage))))
 	}
+}
+
+// WithoutSchema takes a value out of the envelope that Kafka Connect writes, which has just "schema" and "payload".
+func WithoutSchema(whole gjson.Result) gjson.Result {
+	var schema, payload gjson.Result
+	isEnvelope := whole.IsObject()
+	whole.ForEach(func(key, value gjson.Result) bool {
+		switch key.Str {
+		case "schema":
+			schema = value
+		case "payload":
+			payload = value
+		default:
+			isEnvelope = false
+		}
+		return isEnvelope
+	})
+	if isEnvelope && payload.Exists() && (schema.Raw == "null" || schema.Get("type").Exists()) {
+		return payload
+	}
+	return whole
 }
 
 // spellInJSON makes NaN no reading, and an infinity a number that is too large.
@@ -178,7 +201,9 @@ func (f *JSONFormat) read(m *Message, out *Batch, whole gjson.Result, s *scope) 
 		*out, f.decoding = before, decoding{m: m, out: out, ifUntimed: doubtOfUnknownTime(f.mayBeTime)}
 		walk(whole, *s)
 	}
-	f.noteDoubts()
+	for _, d := range f.doubts {
+		f.Memory.noted.note(out, m, d)
+	}
 	f.decoding = decoding{}
 }
 

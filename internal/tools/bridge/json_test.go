@@ -249,3 +249,22 @@ func TestTextUnderAnUnknownKeyMayTellDevicesApart(t *testing.T) {
 	expectDecoded(t, Keys{Sensors: []string{"Anlage"}}, "p/l/d", []string{one, other, "Anlage='Nord'; a=4; Anlage='Süd' +1; a=5 +1"})
 	expectDecoded(t, Keys{Named: map[string]string{"device": "Anlage"}}, "p/l/d", []string{one, other, "Nord/a=4; Süd/a=5 +1"})
 }
+
+func TestEqualElementsWithNoTimeAreNotOneReading(t *testing.T) {
+	expectDecoded(t, Keys{}, "p/l/d", []string{`[{"parts": 1}, {"parts": 1}]`, "parts,element=1=1 now name!; parts,element=2=1 now name!"})
+	var out Batch
+	source := new(Source)
+	source.Give([4]string{"p", "l", "d"}, [4]string{})
+	LineFormat{Precision: 1}.Decode(&Message{Source: source, Payload: []byte("readings parts=1\nreadings parts=1"), Arrived: arrival * 1e9}, &out)
+	if len(out.Entries()) != 1 || out.Counts.Refused != 1 {
+		t.Errorf("%q are saved, and %d refused", out.Lines, out.Counts.Refused)
+	}
+}
+
+func TestKafkaConnectsSchemaIsNoReading(t *testing.T) {
+	expectDecoded(t, Keys{}, "p/l/d", [][]string{
+		{`{"schema": {"type": "struct", "optional": false, "fields": [{"type": "double", "field": "a"}]}, "payload": {"ts": @, "a": 1}}`, "a=1"},
+		{`{"payload": [{"n": "a", "t": @, "v": 1}], "schema": null}`, `{"schema": {"type": "struct"}, "payload": null}`, "a=1"},
+		{`{"schema": 2, "payload": {"ts": @, "a": 1}}`, "a=1; schema=2 now"},
+	}...)
+}

@@ -16,6 +16,14 @@ import (
 // The readings that come with the first value are the sensor's. Those with another are set aside, and their labels join their names.
 type label struct{ key, value string }
 
+// recordKeyLabel stands for a Source's RecordKey.
+const recordKeyLabel = "record_key"
+
+func doubtOfRecordKey(value string) *doubt {
+	return &doubt{doubtfulName, recordKeyLabel, fmt.Sprintf("the record's key is %.100q, and was something else beside the same sensor, so it may tell devices or sensors apart; "+
+		"give a --record-key such as '{device}', or '*' if keys mean nothing", value)}
+}
+
 // mostLabels bounds those of one reading.
 const mostLabels = 32
 
@@ -93,7 +101,7 @@ func (o *object) mayIdentify(m *member) bool {
 	case m.word.isLoose:
 		return false
 	case m.value.Type == gjson.Number:
-		return m.word.mayIdentify || isNameless && m.value.Num < leastUnixTime
+		return m.word.mayIdentify || isNameless && m.value.Num < LeastUnixTime
 	case m.value.Type != gjson.String:
 		return false
 	case m.word.textIdentifies:
@@ -119,7 +127,9 @@ func (f *JSONFormat) checkLabels(s *scope, fields []member) *doubt {
 		key, value := mix(owner, xxhash.Sum64String(l.key)), xxhash.Sum64String(l.value)
 		for i := range fields {
 			if field := &fields[i]; !field.isOwnLabel(l) && !f.Memory.claim(mix(key, xxhash.Sum64String(field.key)), value) {
-				if f.Memory.isFull() {
+				if l.key == recordKeyLabel && s.RecordKey != "" {
+					return doubtOfRecordKey(l.value)
+				} else if f.Memory.isFull() {
 					return newDoubt(doubtfulName, l.key, "the key %.100[1]q may tell devices or sensors apart, and there are too many to tell; give --key device=%.100[1]s or --sensor-keys %.100[1]s")
 				}
 				return newDoubt(doubtfulName, l.key, "the key %.100[1]q is %.100[2]q, and was something else beside the same sensor, so it may tell devices or sensors apart; "+

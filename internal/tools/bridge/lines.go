@@ -2,12 +2,16 @@ package bridge
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/lineproto"
@@ -17,7 +21,7 @@ import (
 )
 
 // ErrRetained refuses readings that have no time.
-var ErrRetained = errors.New("a reading has no timestamp, and the message is retained or unstamped, so its time is not known")
+var ErrRetained = errors.New("a reading has no timestamp, and the message is retained or has no timestamp in milliseconds itself, so its time is not known")
 
 // CheckName fails for a name that line protocol cannot spell, or that is too long.
 func CheckName(name string) error {
@@ -105,11 +109,18 @@ func AppendTime(dst []byte, nanos int64) []byte {
 // LineFormat passes on line protocol. It adds the tags that the topic gives and a line lacks, and makes each timestamp one in nanoseconds.
 type LineFormat struct {
 	Precision time.Duration
+	// Memory has the first RecordKey of each sensor. It may be nil if no Source has one.
+	Memory *Memory
 }
 
 // Decode implements Decoder.
 func (f LineFormat) Decode(m *Message, out *Batch) {
-	names := &m.Source.names
+	if start := bytes.TrimSpace(m.Payload); len(start) > 0 && (start[0] == '{' || start[0] == '[') && json.Valid(start) {
+		out.Refuse(m.Topic, m.Payload, errors.New("the message is JSON, and not line protocol; give --format json"))
+		return
+	}
+	// untimed has the lines that have got the message's time, if it may have another.
+	var untimed map[string]bool
 	// Each message is cut by itself, so that a quote which one leaves open does not swallow the next.
 	for text := append(m.Payload[:len(m.Payload):len(m.Payload)], '\n'); len(text) > 0; {
 		length, _ := lineproto.EntryLength(text)
@@ -118,43 +129,79 @@ func (f LineFormat) Decode(m *Message, out *Batch) {
 			continue
 		}
 		start := len(out.Lines)
-		if err := f.appendEntry(out, m, entry, names); err != nil {
+		isTimed, err := f.appendEntry(out, m, entry)
+		if err == nil && !isTimed && untimed[string(entry)] {
+			err = errors.New("the message has the same line twice with no timestamp, so the two would be one reading")
+		}
+		if err != nil {
 			out.Lines = out.Lines[:start]
 			out.Refuse(m.Topic, entry, err)
+		} else if !isTimed && len(text) > 1 {
+			if untimed == nil {
+				untimed = map[string]bool{}
+			}
+			untimed[string(entry)] = true
 		}
 	}
 }
 
-func (f LineFormat) appendEntry(out *Batch, m *Message, entry []byte, names *[4]string) error {
+// appendKey appends a line's measurement and tags, with the names that it lacks.
+func (s *Source) appendKey(lines, key []byte) ([]byte, error) {
+	lines = append(lines, key...)
+	for part, tag := range [...]string{",plant=", ",line=", ",device=", ",sensor="} {
+		if s.names[part] != "" && !bytes.Contains(key, []byte(tag)) {
+			if err := CheckName(s.names[part]); err != nil {
+				return lines, err
+			}
+			lines = AppendTag(lines, naming.Parts[part], s.names[part])
+		}
+	}
+	return lines, nil
+}
+
+// checkRecordKey takes an entry whose key ends a batch from start on. If one of its sensors has come under another key of Kafka, it sets the line aside.
+func (f LineFormat) checkRecordKey(out *Batch, m *Message, start int, entry []byte) {
+	owner, answer := xxhash.Sum64(out.Lines[start:]), xxhash.Sum64String(m.Source.RecordKey)
+	for field := range lineproto.FieldKeys(entry) {
+		if question := mix(owner, xxhash.Sum64(field)); !f.Memory.claim(question, answer) {
+			out.Lines = slices.Insert(out.Lines, start, doubtfulName.appendMark(nil)...)
+			if value := fmt.Sprintf("%.100s", m.Source.RecordKey); checkSpelling(value) == nil {
+				out.Lines = AppendTag(out.Lines, recordKeyLabel, value)
+			}
+			f.Memory.noted.note(out, m, doubtOfRecordKey(m.Source.RecordKey))
+			return
+		}
+	}
+}
+
+func (f LineFormat) appendEntry(out *Batch, m *Message, entry []byte) (isTimed bool, err error) {
 	if err := out.CheckRoom(); err != nil {
-		return err
+		return false, err
 	}
 	start, keyEnd := len(out.Lines), 0
 	for keyEnd < len(entry) && (entry[keyEnd] != ' ' || entry[keyEnd-1] == '\\') {
 		keyEnd++
 	}
-	out.Lines = append(out.Lines, entry[:keyEnd]...)
-	for part, tag := range [...]string{",plant=", ",line=", ",device=", ",sensor="} {
-		if names[part] != "" && !bytes.Contains(entry[:keyEnd], []byte(tag)) {
-			if err := CheckName(names[part]); err != nil {
-				return err
-			}
-			out.Lines = AppendTag(out.Lines, naming.Parts[part], names[part])
-		}
+	if out.Lines, err = m.Source.appendKey(out.Lines, entry[:keyEnd]); err != nil {
+		return false, err
+	}
+	if m.Source.RecordKey != "" {
+		f.checkRecordKey(out, m, start, entry)
+		start += int(reasonOf(out.Lines[start:]))
 	}
 	last := bytes.LastIndexByte(entry, ' ')
 	switch stamp, err := strconv.ParseInt(string(entry[last+1:]), 10, 64); {
 	case err == nil && last > keyEnd && stamp*int64(f.Precision)/int64(f.Precision) != stamp:
-		return errors.New("the timestamp is too large for its unit; give --precision")
+		return false, errors.New("the timestamp is too large for its unit; give --precision")
 	case err == nil && last > keyEnd:
-		out.Lines = AppendTime(append(out.Lines, entry[keyEnd:last]...), stamp*int64(f.Precision))
+		out.Lines, isTimed = AppendTime(append(out.Lines, entry[keyEnd:last]...), stamp*int64(f.Precision)), true
 	case m.Retained:
-		return ErrRetained
+		return false, ErrRetained
 	default:
 		out.Lines = AppendTime(appendReceipts(append(out.Lines, entry[keyEnd:]...), start, m.Receipt), m.Arrived)
 	}
 	if length, whole := lineproto.EntryLength(out.Lines[start:]); !whole || start+length != len(out.Lines) {
-		return errors.New("a string is not closed")
+		return false, errors.New("a string is not closed")
 	}
-	return nil
+	return isTimed, nil
 }

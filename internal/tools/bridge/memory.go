@@ -29,6 +29,8 @@ type Memory struct {
 	listedAt   time.Time
 	// Overruled counts its claims for which the cluster had an earlier answer.
 	Overruled int
+	// noted lasts only for the run.
+	noted notedDoubts
 }
 
 func newMemory() Memory { return Memory{answers: map[uint64]uint64{}, unshared: map[uint64]bool{}} }

@@ -17,14 +17,17 @@ type Decoder interface {
 
 // Message is one that a broker has sent.
 type Message struct {
-	// Topic names it in refusals.
-	Topic   string
-	Payload []byte
-	Source  *Source
+	// Topic names it in refusals, and where it is kept whole.
+	Topic string
+	// Key is only kept with it.
+	Payload, Key []byte
+	Source       *Source
 	// Retained says that it was published at some unknown time, as an unstamped record of Kafka was too.
 	Retained bool
 	// Arrived is the time of readings that have none, in Unix nanoseconds. It is a whole microsecond.
 	Arrived int64
+	// Follows is the newest time that an earlier run has saved of its topic, in Unix nanoseconds, or 0.
+	Follows int64
 	// CountsFromArrival is set by a Decoder that has made other times of Arrived.
 	CountsFromArrival bool
 	// Receipt is empty, or a field that no other message has. It is saved beside each reading whose time is made of Arrived.
@@ -40,6 +43,8 @@ type Source struct {
 	ByWildcards bool
 	// Spare joins the levels under wildcards that give no name. They name a value that has no other.
 	Spare string
+	// RecordKey, unless it is empty, is a key of Kafka that nobody has explained. It is a label of all its readings.
+	RecordKey string
 	// clock is its sender's.
 	clock *localClock
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/server/ingest"
@@ -37,6 +38,9 @@ const (
 	postBytes = 64 << 20
 )
 
+// ErrCutOff says that no node has answered for the settings' Patience.
+var ErrCutOff = errors.New("no node of the cluster answers")
+
 // Cluster is the HTTP addresses of some nodes, and how to be let in.
 type Cluster struct {
 	// URLs may have a user and a password in place of Token.
@@ -48,17 +52,20 @@ type Cluster struct {
 // Poster saves batches, through one node until that fails.
 type Poster struct {
 	Cluster
-	client *http.Client
-	table  string
-	log    *slog.Logger
-	node   int
-	fence  client.Fence
+	client   *http.Client
+	table    string
+	log      *slog.Logger
+	node     int
+	fence    client.Fence
+	patience time.Duration
 	// stamp is the cluster clock as the last reply had it, whose request was sent at stampedAt. That is zero after a failure.
 	// A node of release 0.5.0 tells none.
 	stamp     topology.Stamp
 	stampedAt time.Time
-	// isKept says that the broker keeps what is not acknowledged, so that ending the command loses nothing.
-	isKept bool
+	// brokerKeeps says that the broker keeps what is not acknowledged, so that ending the command loses nothing.
+	brokerKeeps bool
+	// isProven says that the flags are known to be right.
+	isProven atomic.Bool
 	// deferring is the header that asks for the deferred lines. Where all lines have one table, waiting for that holds up no others.
 	deferring string
 	// nextClaims is how far the cluster's claims have been read, and hasAllClaims says that this has once been their end.
@@ -84,10 +91,12 @@ func NewPoster(config *Settings) *Poster {
 	transport := &http.Transport{DialContext: dialer.DialContext, DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 		return config.Cluster.TLS.Dial(ctx, &net.Dialer{Timeout: silenceTimeout}, address)
 	}}
-	p := &Poster{Cluster: config.Cluster, client: &http.Client{Transport: transport}, table: config.Table, log: config.Log, isKept: config.Format != "sparkplug", deferring: "wait", reportedAt: time.Now()}
+	p := &Poster{Cluster: config.Cluster, client: &http.Client{Transport: transport}, table: config.Table, log: config.Log, patience: config.Patience,
+		brokerKeeps: config.Format != "sparkplug", deferring: "wait", reportedAt: time.Now()}
 	if config.Format == "line" {
 		p.deferring = "?"
 	}
+	p.isProven.Store(config.KeepsUnreadable)
 	return p
 }
 
@@ -102,6 +111,14 @@ type reply struct {
 
 func (r *reply) err() error { return fmt.Errorf("the cluster answers %d: %s", r.status, r.Message) }
 
+// reasonFor returns why a line is malformed. A reply says that only of the first few.
+func (r *reply) reasonFor(line int) string {
+	if at := slices.IndexFunc(r.Lines, func(bad lineproto.BadLine) bool { return bad.Line == line }); at >= 0 {
+		return r.Lines[at].Reason
+	}
+	return "the line is malformed, and posting it again says why"
+}
+
 // isFinal reports whether there is no use in sending the same request to the next node.
 func (r *reply) isFinal(method string) bool {
 	if method != http.MethodPost {
@@ -110,9 +127,9 @@ func (r *reply) isFinal(method string) bool {
 	return r.status == http.StatusNoContent || r.status == http.StatusRequestEntityTooLarge || r.Lines != nil
 }
 
-// hidesDeferred reports whether a node that is yet to be upgraded has turned lines away which can still be saved.
+// hidesDeferred reports whether a node that is yet to be upgraded has turned lines away, and does not say which.
 func (r *reply) hidesDeferred() bool {
-	return r.Deferred == 0 && (r.Refused > 0 || r.status == http.StatusForbidden ||
+	return len(r.DeferredLines) < r.Deferred || len(r.MalformedLines) < r.Malformed || r.Deferred == 0 && (r.Refused > 0 || r.status == http.StatusForbidden ||
 		slices.ContainsFunc(r.Lines, func(bad lineproto.BadLine) bool { return strings.HasPrefix(bad.Reason, "no table is named") }))
 }
 
@@ -132,6 +149,7 @@ func (p *Poster) Check(ctx context.Context) (ingest.Destination, error) {
 
 // request tries the nodes in turn until one has dealt with a request. Wrong credentials end that only atStart, since what is held would be lost.
 func (p *Poster) request(ctx context.Context, method, path string, body []byte, atStart bool) (*reply, error) {
+	began := time.Now()
 	for tries, lastLogged := 1, (time.Time{}); ; tries++ {
 		// A backlog may queue at a node for longer than that, so each round is more patient.
 		r, err := p.try(ctx, method, path, body, silenceTimeout*time.Duration(min(1+(tries-1)/len(p.URLs), 12)))
@@ -152,10 +170,33 @@ func (p *Poster) request(ctx context.Context, method, path string, body []byte, 
 			p.log.Warn("trying the next node", "error", err)
 			lastLogged = time.Now()
 		}
-		if tries%len(p.URLs) == 0 {
-			Pause(ctx, RetryPause)
+		if tries%len(p.URLs) != 0 {
+			continue
 		}
+		if isOverdue := !atStart && p.patience > 0 && time.Since(began) > p.patience; isOverdue && !p.findNode(ctx) {
+			return nil, fmt.Errorf("%w: %w", ErrCutOff, err)
+		}
+		Pause(ctx, RetryPause)
 	}
+}
+
+// findNode goes on to a node that takes an empty post, and reports whether there is one. A busy node does.
+func (p *Poster) findNode(ctx context.Context) bool {
+	for range p.URLs {
+		if r, err := p.send(ctx, http.MethodPost, writePath, nil, silenceTimeout, 0); err == nil && r.status == http.StatusNoContent {
+			return true
+		}
+		p.node++
+	}
+	return false
+}
+
+// AwaitNode waits until one answers, and reports whether that was before ctx ended.
+func (p *Poster) AwaitNode(ctx context.Context) bool {
+	for ctx.Err() == nil && !p.findNode(ctx) {
+		Pause(ctx, RetryPause)
+	}
+	return ctx.Err() == nil
 }
 
 // try makes a request of one node. Readings get a deadline, so that a paused node does not save them after another has.
@@ -191,7 +232,9 @@ func (p *Poster) send(ctx context.Context, method, path string, body []byte, tim
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("X-Shoal-Deferred", p.deferring)
+	if request.Header.Set("X-Shoal-Deferred", p.deferring); path == unreadable.path() {
+		request.Header.Set("X-Shoal-Deferred", "?") // If their table has been dropped, another keeps them as strays.
+	}
 	if request.Header.Set("X-Shoal-Saved", "?"); p.Token != "" {
 		request.Header.Set("Authorization", "Token "+p.Token)
 	}
@@ -236,7 +279,7 @@ func (p *Poster) Report() {
 	if p.problem == "" {
 		log.Info("counts")
 	} else {
-		log.Warn("not all was saved; see rejected_readings and shoal.refused_lines", "first", p.problem)
+		log.Warn("not all was saved; see rejected_readings, rejected_text_readings and shoal.refused_lines", "first", p.problem)
 	}
 	p.reported, p.reportedAt, p.problem = p.Counts, time.Now(), ""
 }

@@ -8,12 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
 
 	"shoal/internal/server/ingest"
+	"shoal/internal/server/lineproto"
 )
 
 // HasRoom reports whether further messages can be saved beside those that wait.
@@ -21,6 +21,9 @@ func (p *Poster) HasRoom() bool { return len(p.Waiting.Lines) < BatchBytes }
 
 // Abandon gives up the lines that wait. At a stop, Sparkplug's are lost anyway, and must not cost those behind them.
 func (p *Poster) Abandon() { p.Waiting, p.abandonedFor = Batch{}, p.WaitsFor }
+
+// Forget drops the lines that wait, since their messages will be read again.
+func (p *Poster) Forget() { p.Waiting, p.WaitsFor = Batch{}, "" }
 
 // Reconnect notes that no acknowledgement is owed until the broker sends its message again, which it does only if it has the session.
 func (p *Poster) Reconnect(hasSession bool) {
@@ -37,12 +40,16 @@ type saving struct {
 	*Poster
 	*Batch
 	// deferred has the entries that are left, and cause says why. notes has what is to be recorded as refused.
-	deferred []Span
+	deferred []Leftover
 	cause    string
 	notes    Batch
+	// unread has the entries that keep messages, and those that the cluster has turned down for good.
+	unread []Leftover
 	// wrongTable is set if --table cannot be right.
 	wrongTable error
 }
+
+func (p *Poster) newSaving(b *Batch) *saving { return &saving{Poster: p, Batch: b} }
 
 // Save posts a batch behind the lines that wait, and returns the ids of the messages of which nothing is left.
 func (p *Poster) Save(ctx context.Context, b *Batch) (saved []uint16, _ error) {
@@ -50,56 +57,96 @@ func (p *Poster) Save(ctx context.Context, b *Batch) (saved []uint16, _ error) {
 		// The more there is to read again, the longer the node is spared.
 		Pause(ctx, RetryPause*time.Duration(waiting)/BatchBytes)
 	}
-	s := saving{Poster: p, notes: Batch{Refused: b.Refused, Counts: b.Counts}, Batch: p.Waiting.followedBy(b)}
-	if len(b.Refused) > 0 {
-		p.note(b.Refused[0].Reason)
+	notes := Batch{Refused: b.Refused, Counts: b.Counts}
+	s := p.newSaving(p.Waiting.followedBy(b))
+	if s.notes = notes; len(notes.Refused) > 0 {
+		p.note(notes.Refused[0].Reason)
 	}
 	if err := s.postAll(ctx); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(s.deferred, compareSpans)
 	if s.cause != "" && p.WaitsFor == "" {
-		p.log.Warn("some messages cannot be saved yet", "cause", s.cause)
-		s.notes.Record("not saved yet", bytes.TrimSpace(s.Text(s.deferred[0])), errors.New(s.cause))
+		s.notes.Record("not saved yet", bytes.TrimSpace(s.Text(s.deferred[0].Span)), errors.New(s.cause))
 	}
 	if err := cmp.Or(p.record(ctx, s.notes.Refused, int(s.notes.Counts.Refused)), s.wrongTable); err != nil {
 		return nil, err
+	} else if err := s.keepUnread(ctx); err != nil {
+		return nil, err
+	}
+	if s.cause != "" && p.WaitsFor == "" {
+		p.log.Warn("some messages cannot be saved yet", "cause", s.cause)
 	}
 	p.Counts.add(s.notes.Counts)
+	slices.SortFunc(s.deferred, func(a, b Leftover) int { return compareSpans(a.Span, b.Span) })
 	saved, p.Waiting = s.Without(s.deferred)
 	p.WaitsFor = cmp.Or(s.cause, p.abandonedFor)
 	return saved, nil
 }
 
-// postAll sends doubtful lines apart, to be kept as rejected.
+// postAll sends doubtful lines apart, to be kept as rejected. It leaves those of unreadable messages to keepUnread.
 func (s *saving) postAll(ctx context.Context) error {
-	var repeats []Span
+	var doubled, repeats []Span
 	for _, d := range s.Deliveries {
 		if d.Doubtful != 0 {
-			repeats = append(repeats, slices.DeleteFunc(s.EntriesOf(d.Span), func(entry Span) bool { return d.Doubtful != AnyTime && d.Doubtful != s.TimeOf(entry) })...)
+			doubled = append(doubled, slices.DeleteFunc(s.EntriesOf(d.Span), func(entry Span) bool { return d.Doubtful != AnyTime && d.Doubtful != s.TimeOf(entry) })...)
 		}
 	}
-	if len(repeats) == 0 && !mayHaveDoubts(s.Lines) {
+	if len(doubled) == 0 && !mayHaveDoubts(s.Lines) {
 		return s.post(ctx, writePath, s.Lines, nil)
 	}
-	var byReason [doubtReasons][]Span
+	var byReason [unreadable][]Span
 	for _, entry := range s.Entries() {
-		if _, isRepeat := slices.BinarySearchFunc(repeats, entry, compareSpans); !isRepeat {
-			reason := reasonOf(s.Text(entry))
+		_, isRepeat := slices.BinarySearchFunc(doubled, entry, compareSpans)
+		switch reason := reasonOf(s.Text(entry)); {
+		case reason == unreadable:
+			s.unread = append(s.unread, Leftover{Span: entry})
+		case isRepeat:
+			repeats = append(repeats, entry)
+		default:
 			byReason[reason] = append(byReason[reason], entry)
 		}
 	}
 	for reason, entries := range byReason {
-		path := writePath
-		if doubtReason(reason) != notInDoubt {
-			// A node that is yet to be upgraded knows only the first of these.
-			path = repeatPath + "&reject=" + url.QueryEscape(string(rejectReasons[reason]))
-		}
-		if err := s.postEntries(ctx, path, entries); err != nil {
+		if err := s.postEntries(ctx, doubtReason(reason).path(), entries); err != nil {
 			return err
 		}
 	}
 	return s.postEntries(ctx, repeatPath, repeats)
+}
+
+// keepUnread has the cluster keep what cannot be saved as readings, unless that is better left with the broker.
+func (s *saving) keepUnread(ctx context.Context) error {
+	var due []Leftover
+	var whole Batch
+	for _, each := range s.unread {
+		if !s.IsProven() && s.isKept(each.Span) {
+			s.deferred, s.cause = append(s.deferred, each), cmp.Or(s.cause, unproven)
+		} else {
+			due, whole.Lines = append(due, each), append(whole.Lines, s.textOf(each)...)
+		}
+	}
+	keeping := s.newSaving(&whole)
+	if err := keeping.post(ctx, unreadable.path(), whole.Lines, nil); err != nil {
+		return err
+	}
+	if len(keeping.deferred)+len(keeping.unread) > 0 {
+		s.deferred, s.cause = append(s.deferred, due...), cmp.Or(s.cause, "what cannot be read cannot be kept either: "+cmp.Or(keeping.cause, keeping.notes.lastRefusal))
+	}
+	return nil
+}
+
+// turnDown takes an entry that the cluster will never save.
+func (s *saving) turnDown(entry Span, cause string) {
+	// Each has a time of its own, which tells its rows from the others'.
+	at := time.Now().Truncate(time.Microsecond).Add(time.Duration(len(s.unread)) * time.Microsecond)
+	line := Message{Topic: "(line)", Payload: bytes.TrimSpace(s.Text(entry)), Arrived: at.UnixNano()}
+	s.unread, s.notes.lastRefusal = append(s.unread, Leftover{entry, appendUnreadable(nil, &line, cause)}), cause
+}
+
+func (s *saving) postpone(cause string, entries ...Span) {
+	for _, entry := range entries {
+		s.deferred, s.cause = append(s.deferred, Leftover{Span: entry}), cause
+	}
 }
 
 func (s *saving) postEntries(ctx context.Context, path string, entries []Span) error {
@@ -124,40 +171,60 @@ func (s *saving) post(ctx context.Context, path string, text []byte, entries []S
 	if entries == nil && r.status != http.StatusNoContent {
 		entries = s.Entries()
 	}
-	if s.isKept {
+	if s.brokerKeeps {
 		s.wrongTable = cmp.Or(s.wrongTable, s.checkTable(r))
 	}
 	switch {
 	case r.status == http.StatusRequestEntityTooLarge && len(entries) == 1:
 		s.notes.Refuse("a line is too large to post", text, errors.New(r.Message))
+		s.turnDown(entries[0], "the line is too large to post: "+r.Message)
 	case r.status == http.StatusRequestEntityTooLarge:
 		return s.postHalves(ctx, path, entries)
-	case r.hidesDeferred(), len(r.DeferredLines) < r.Deferred:
-		s.deferred, s.cause = append(s.deferred, entries...), r.Message
+	case r.hidesDeferred():
+		s.postpone(r.Message, entries...)
 	default:
-		s.count(r)
-		s.noteDeferred(r, entries)
-	}
-	return nil
-}
-
-// postHalves sends the older entries first, since a node sorts only within a post.
-func (s *saving) postHalves(ctx context.Context, path string, entries []Span) error {
-	slices.SortStableFunc(entries, func(a, b Span) int { return cmp.Compare(s.TimeOf(a), s.TimeOf(b)) })
-	for half := range slices.Chunk(entries, (len(entries)+1)/2) {
-		if err := s.postEntries(ctx, path, half); err != nil {
-			return err
+		if s.noteLeft(r, entries); path != unreadable.path() {
+			s.count(r)
 		}
 	}
 	return nil
 }
 
-func (s *saving) noteDeferred(r *reply, entries []Span) {
+// postHalves sends the older entries first, since a node sorts only within a post. A newer one must not pass one of its device that is deferred.
+func (s *saving) postHalves(ctx context.Context, path string, entries []Span) error {
+	slices.SortStableFunc(entries, func(a, b Span) int { return cmp.Compare(s.TimeOf(a), s.TimeOf(b)) })
+	older, before := entries[:(len(entries)+1)/2], len(s.deferred)
+	if err := s.postEntries(ctx, path, older); err != nil {
+		return err
+	}
+	isWaiting := map[[3]string]bool{}
+	for _, left := range s.deferred[before:] {
+		isWaiting[s.deviceOf(left.Span)] = true
+	}
+	var newer []Span
+	for _, entry := range entries[len(older):] {
+		if len(isWaiting) > 0 && isWaiting[s.deviceOf(entry)] {
+			s.postpone(s.cause, entry)
+		} else {
+			newer = append(newer, entry)
+		}
+	}
+	return s.postEntries(ctx, path, newer)
+}
+
+func (s *saving) deviceOf(entry Span) [3]string {
+	return lineproto.DeviceOf(bytes.TrimLeft(s.Text(entry), " "))
+}
+
+// noteLeft takes the entries that a reply lists as deferred or malformed.
+func (s *saving) noteLeft(r *reply, entries []Span) {
 	slices.Sort(r.DeferredLines)
 	number := 1
 	for _, entry := range entries {
 		if _, isDeferred := slices.BinarySearch(r.DeferredLines, number); isDeferred {
-			s.deferred, s.cause = append(s.deferred, entry), r.DeferredFor
+			s.postpone(r.DeferredFor, entry)
+		} else if _, isMalformed := slices.BinarySearch(r.MalformedLines, number); isMalformed {
+			s.turnDown(entry, r.reasonFor(number))
 		}
 		number += bytes.Count(s.Text(entry), []byte("\n"))
 	}
@@ -168,6 +235,9 @@ func (p *Poster) count(r *reply) {
 		if !slices.Contains(r.DeferredLines, bad.Line) {
 			p.note(bad.Reason)
 		}
+	}
+	if r.Saved+r.Rejected > 0 {
+		p.Prove()
 	}
 	// A line that waits for memory may have known sensors too, which every try would count again.
 	if p.Counts.Refused += int64(r.Malformed); r.Refused == 0 {

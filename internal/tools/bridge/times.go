@@ -16,8 +16,8 @@ import (
 	"shoal/internal/values/types"
 )
 
-// leastUnixTime is in September 2001, in seconds.
-const leastUnixTime = 1e9
+// LeastUnixTime is in September 2001, in seconds.
+const LeastUnixTime = 1e9
 
 var (
 	// writtenDate matches the start of a date in any order, and writtenClock a time of day.
@@ -55,7 +55,7 @@ func (f *JSONFormat) readTimes(o *object) {
 		// OPC UA writes the year 1 for no time.
 		if m.role = readingKey; m.value.Type == gjson.Null || m.word.isOPC && strings.HasPrefix(m.value.Str, "0001-") {
 			m.role = ignoredKey
-		} else if c.rank == weakRank && m.value.Type == gjson.Number && m.value.Num < leastUnixTime {
+		} else if c.rank == weakRank && m.value.Type == gjson.Number && m.value.Num < LeastUnixTime {
 			continue
 		} else if c.nanos, err = f.readTime(&c.clock, o.wholeTime(m)); err == nil {
 			found = append(found, c)
@@ -128,7 +128,7 @@ func joinSeconds(parts gjson.Result) gjson.Result {
 		}
 		return true
 	})
-	if others > 0 || seconds < leastUnixTime || seconds >= 10*leastUnixTime || nanos < 0 || nanos >= 1e9 {
+	if others > 0 || seconds < LeastUnixTime || seconds >= 10*LeastUnixTime || nanos < 0 || nanos >= 1e9 {
 		return parts
 	}
 	return textOf(fmt.Sprintf("%d.%09d", seconds, nanos))
@@ -172,11 +172,11 @@ func looksLikeTime(m *member, arrived int64) bool {
 	} else if text != "" {
 		return isWrittenDate(text)
 	}
-	for seconds >= 10*leastUnixTime && !math.IsInf(seconds, 0) {
+	for seconds >= 10*LeastUnixTime && !math.IsInf(seconds, 0) {
 		seconds /= 1000
 	}
 	age := float64(arrived/1e9) - seconds
-	return seconds >= leastUnixTime && (m.word.hintsAtTime || age > -day && age < 366*day)
+	return seconds >= LeastUnixTime && (m.word.hintsAtTime || age > -day && age < 366*day)
 }
 
 func doubtOfUnknownTime(key string) *doubt {
@@ -206,7 +206,11 @@ func (f *JSONFormat) readTime(clock *localClock, value gjson.Result) (int64, err
 		case f.Zone == nil:
 			return 0, fmt.Errorf("the time %s names no zone; give --time-zone", text)
 		default:
-			return at.UnixNano() + (clock.instant(f.Zone, at.UnixMicro(), f.m.Arrived/1000)-at.UnixMicro())*1000, nil
+			instant, isSure := clock.instant(f.Zone, at.UnixMicro(), f.m.Arrived/1000)
+			if !isSure {
+				return 0, fmt.Errorf("the time %s is in the hour that repeats, and no earlier message shows in which pass; send times with their offset", text)
+			}
+			return at.UnixNano() + (instant-at.UnixMicro())*1000, nil
 		}
 	}
 	return 0, fmt.Errorf("the time %.100s is neither as in 2024-03-13T10:00:00Z nor a Unix time in s, ms, µs or ns; name the right key with --key ts=KEY", text)
@@ -214,20 +218,27 @@ func (f *JSONFormat) readTime(clock *localClock, value gjson.Result) (int64, err
 
 // localClock follows a sender whose times name no zone through the hour that repeats. All its times are in microseconds.
 type localClock struct {
-	// last is the instant of its last time, and lag how long that took to arrive.
+	// last is the instant of its last time, or 0 if that is not known, and lag how long that took to arrive.
 	last, lag int64
 }
 
 // instant returns when a sender's clock showed a time. A message that has queued is of the first pass until the times go back.
-func (c *localClock) instant(zone *types.Zone, local, arrived int64) int64 {
+// If the sender's last time is not known, they may have done so already.
+func (c *localClock) instant(zone *types.Zone, local, arrived int64) (_ int64, isSure bool) {
 	const slack = 5 * 60 * types.Second
 	at, _ := zone.FromLocal(local)
 	if first := local - zone.Offset(local-types.Day); first < at && first+zone.Offset(first) == local {
 		isLive := at > arrived-slack && c.lag < slack
-		if at > arrived+slack || !isLive && first > c.last-slack {
+		switch {
+		case at > arrived+slack:
+			at = first
+		case isLive:
+		case c.last == 0:
+			return 0, false
+		case first > c.last-slack:
 			at = first
 		}
 	}
 	c.last, c.lag = at, arrived-at
-	return at
+	return at, true
 }

@@ -38,6 +38,9 @@ func (f *bridgeFlags) addTo(flags *pflag.FlagSet, s *bridge.Settings) {
 	flags.StringSliceVar(&s.Keys.Ignored, "ignore", nil, "JSON's `keys` to leave out")
 	flags.StringVar(&f.precision, "precision", "ns", "unit of line protocol's timestamps: ns, us, ms or s")
 	flags.StringVar(&f.zone, "time-zone", "", "zone of JSON's times that name none, such as Europe/Berlin")
+	// --keep-unreadable lets a command get past a queue that starts with nothing but unreadable messages; that has no gain to measure. It is off
+	// because a wrong flag would then empty the queue. Turn it on when the log names it and the flags are right. See journal/unreadable-messages.md.
+	flags.BoolVar(&s.KeepsUnreadable, "keep-unreadable", false, "move unreadable messages to rejected_text_readings, though none has been read with these flags yet")
 	flags.StringVar(&f.user, "broker-user", "", "user at the broker")
 	flags.StringVar(&f.password, "broker-password", "", "that user's password; better given as SHOAL_BROKER_PASSWORD")
 	flags.StringVar(&f.brokerCA, "broker-ca", "", "a `file` with the certificate that signed the broker's own")

@@ -24,7 +24,7 @@ func newKafkaCommand() *cobra.Command {
 		Short: "Consume Kafka topics, and save their records",
 		Long: `Consumes Kafka topics in a consumer group, and saves their JSON or line protocol records until it
 is stopped. It commits an offset only once all before it are saved. Readings that are in doubt
-are in rejected_readings, and what it cannot read is in shoal.refused_lines.`,
+are in rejected_readings, and records that it cannot read are in rejected_text_readings.`,
 		Example: `  shoal kafka --cluster ./cluster --broker localhost:9092 --topic telemetry --record-key '{plant}/{line}/{device}'
   SHOAL_TOKEN=... shoal kafka --url https://db1:7401 --ca ca.crt --broker k1:9093,k2:9093 --broker-tls --topic 'plants.{plant}' --format line`,
 		Args: cobra.NoArgs,
@@ -33,9 +33,9 @@ are in rejected_readings, and what it cannot read is in shoal.refused_lines.`,
 	flags := command.Flags()
 	flags.StringSliceVar(&f.Brokers.Addresses, "broker", nil, "some brokers' addresses, as `HOST:9092`; may be repeated")
 	flags.StringSliceVar(&f.Topics, "topic", nil, "a topic's `name`, which may have {plant}, {line}, {device}, {sensor} and *; may be repeated")
-	flags.StringVar(&f.RecordKey, "record-key", "", "the `pattern` of the records' keys, as in {plant}/{line}/{device} (default they name nothing)")
+	flags.StringVar(&f.RecordKey, "record-key", "", "the `pattern` of the records' keys, as in {plant}/{line}/{device}, or * if they mean nothing")
 	flags.StringVar(&f.Format, "format", "json", "json or line")
-	flags.StringVar(&f.Group, "group", "", "the consumer group (default one of this cluster and --table)")
+	flags.StringVar(&f.Group, "group", "", "the consumer group (default one of this cluster, --table and --topic)")
 	// --broker-tls encrypts records and passwords; that has no gain to measure. It is off because an address does not say whether its
 	// listener has TLS. Turn it on for one whose certificate the system trusts. See journal/switches.md.
 	flags.BoolVar(&f.usesTLS, "broker-tls", false, "use TLS to the brokers, as --broker-ca and --broker-cert do too")

@@ -25,7 +25,7 @@ func newMQTTCommand() *cobra.Command {
 		Short: "Subscribe to an MQTT broker, and save its messages",
 		Long: `Subscribes to an MQTT 5 or 3.1.1 broker, and saves its JSON, line protocol or Sparkplug B messages
 until it is stopped. It acknowledges a message only once that is saved. Readings that are in
-doubt are in rejected_readings, and what it cannot read is in shoal.refused_lines.`,
+doubt are in rejected_readings, and messages that it cannot read are in rejected_text_readings.`,
 		Example: `  shoal mqtt --cluster ./cluster --broker mqtt://localhost --topic 'plants/{plant}/{line}/{device}' --format json
   SHOAL_TOKEN=... shoal mqtt --url https://db1:7401 --url https://db2:7401 --ca ca.crt --broker mqtts://broker --format sparkplug`,
 		Args: cobra.NoArgs,

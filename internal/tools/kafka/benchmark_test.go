@@ -38,7 +38,7 @@ func benchmarkConsumer(b *testing.B, format string, each int) {
 		for sensor := range each {
 			value = fmt.Appendf(value, field, sensor, 100*random.Float64())
 		}
-		producer.Produce(b.Context(), &kgo.Record{Key: fmt.Appendf(nil, "p%d/l%d/d%d", device%4, device%40, device), Value: append(value[:len(value)-1], tail...)}, nil)
+		producer.Produce(b.Context(), &kgo.Record{Key: fmt.Appendf(nil, "p%d/l%d/d%d", device%4, device%40, device), Value: append(value[:len(value)-1], tail...), Timestamp: time.UnixMilli(start + i)}, nil)
 	}
 	r.must(producer.Flush(b.Context()))
 	b.ResetTimer()

@@ -59,17 +59,21 @@ func isRefusal(err error) bool {
 	}, func(refusal error) bool { return errors.Is(err, refusal) })
 }
 
-// awaitBrokers returns once a broker has answered for the topics, or has refused to.
-func (c *consumer) awaitBrokers(ctx context.Context, options []kgo.Opt) error {
-	client, err := kgo.NewClient(append(slices.Clip(options), kgo.RequestRetries(0))...)
+// awaitBrokers returns once the brokers have answered for the topics and the group is chosen, or they have refused to.
+func (c *consumer) awaitBrokers(ctx context.Context, cluster string) error {
+	client, err := kgo.NewClient(append(slices.Clip(c.login), kgo.RequestRetries(0))...)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
 	for lastFailure := ""; ctx.Err() == nil; bridge.Pause(ctx, bridge.RetryPause) {
-		switch err := c.checkTopics(ctx, client); {
-		case err == nil:
-			return nil
+		err := c.checkTopics(ctx, client)
+		if err == nil && c.Group == "" {
+			c.Group, err = c.defaultGroup(ctx, client, cluster)
+		}
+		switch {
+		case err == nil, errors.As(err, new(wrongSetting)):
+			return err
 		case bridge.IsUnverified(err):
 			return fmt.Errorf("%w; give --broker-ca", err)
 		case isRefusal(err):
@@ -131,5 +135,10 @@ func (l *clientLog) Log(_ kgo.LogLevel, message string, details ...any) {
 		l.loggedAt = map[string]time.Time{}
 	}
 	l.loggedAt[message] = time.Now()
+	for i, detail := range details {
+		if text, isPointer := detail.(*string); isPointer && text != nil {
+			details[i] = *text
+		}
+	}
 	l.log.Warn(message, details...)
 }

@@ -2,7 +2,7 @@
 //
 // Its invariants:
 //  1. No record is saved after a later one of its partition, unless it is deferred.
-//  2. An offset is committed only once all before it are saved, rejected or recorded as refused.
+//  2. An offset is committed only once all before it are saved, rejected or kept whole.
 //  3. A record gives the same lines whenever it is read, so reading it again, or in two members at once, changes nothing.
 //  4. A reading that gets its time from its record has a text that names that record, so no other record passes for a repeat of it.
 //
@@ -10,6 +10,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,37 +29,51 @@ type Config struct {
 	Brokers Brokers
 	// Topics are names, which may have placeholders as in "plants.{plant}.{line}".
 	Topics []string
-	// RecordKey, unless it is empty, is the pattern of the records' keys, as in "{plant}/{line}/{device}".
+	// RecordKey, unless it is empty, is the pattern of the records' keys, as in "{plant}/{line}/{device}". With "*" they mean nothing.
 	RecordKey string
-	// Group is the consumer group. If it is empty, that is one of this cluster and table.
+	// Group is the consumer group. If it is empty, that is one of this cluster, table and topics.
 	Group string
 }
 
 type consumer struct {
 	Config
-	client  *kgo.Client
+	// login is what any client needs.
+	login   []kgo.Opt
 	sources *sources
-	offsets *offsets
 	poster  *bridge.Poster
+	// hasWorked says that a record has come, so that a later refusal is no wrong setting.
+	hasWorked bool
+	// client and offsets last for one membership of the group.
+	client  *kgo.Client
+	offsets *offsets
 }
+
+// errMadeAgain ends a membership, since a client never reads a new topic under an old one's name.
+var errMadeAgain = errors.New("a topic has been deleted, and may have been made again")
 
 // Run saves records until ctx ends. It outlasts any outage of the brokers or the cluster, and fails only for a setting that cannot work.
 func Run(ctx context.Context, config Config) (_ bridge.Counts, err error) {
-	c := &consumer{Config: config, poster: bridge.NewPoster(&config.Settings), offsets: newOffsets(config.Log)}
-	if c.Format != "json" && c.Format != "line" {
-		return bridge.Counts{}, fmt.Errorf("--format is json or line, not %q", c.Format)
-	}
-	if c.sources, err = newSources(&config); err != nil {
-		return bridge.Counts{}, err
-	} else if err := c.Keys.Check(c.Format); err != nil {
-		return bridge.Counts{}, err
-	}
-	if err = c.join(ctx); ctx.Err() != nil && c.client == nil {
+	config.Patience = cmp.Or(config.Patience, 2*sessionTimeout)
+	c := &consumer{Config: config, poster: bridge.NewPoster(&config.Settings)}
+	if err = c.prepare(ctx); ctx.Err() != nil {
 		return bridge.Counts{}, nil
 	} else if err != nil {
 		return bridge.Counts{}, err
 	}
-	if err = c.consume(ctx); err == nil && c.poster.WaitsFor != "" {
+	for {
+		if err = c.join(); err == nil {
+			err = c.consume(ctx)
+		}
+		if !errors.Is(err, bridge.ErrCutOff) && !errors.Is(err, errMadeAgain) {
+			break
+		}
+		// The client would keep its partitions for ever, while another member might save them.
+		c.Log.Warn("left the group, to join it again as soon as a node answers", "cause", err)
+		if c.poster.Forget(); !c.poster.AwaitNode(ctx) {
+			break
+		}
+	}
+	if err == nil && c.poster.WaitsFor != "" {
 		err = fmt.Errorf("stopped before all was saved: %s", c.poster.WaitsFor)
 	}
 	if err != nil {
@@ -67,25 +82,32 @@ func Run(ctx context.Context, config Config) (_ bridge.Counts, err error) {
 	return c.poster.Counts, err
 }
 
-// join waits for the cluster and the brokers, and starts the client.
-func (c *consumer) join(ctx context.Context) error {
-	options, err := c.Brokers.options()
-	if err != nil {
+// prepare checks the settings, and waits for the cluster and the brokers.
+func (c *consumer) prepare(ctx context.Context) (err error) {
+	if c.Format != "json" && c.Format != "line" {
+		return fmt.Errorf("--format is json or line, not %q", c.Format)
+	}
+	if c.sources, err = newSources(&c.Config); err != nil {
+		return err
+	} else if err := c.Keys.Check(c.Format); err != nil {
+		return err
+	} else if c.login, err = c.Brokers.options(); err != nil {
 		return err
 	}
 	destination, err := c.poster.Check(ctx)
 	if err != nil {
 		return err
+	} else if c.Group == "" && destination.Cluster == "" {
+		return errNoCluster
 	}
-	if err := c.awaitBrokers(ctx, options); err != nil {
-		return err
-	}
-	if c.Group == "" {
-		// Two clusters or tables in one group would each get only some of the partitions.
-		c.Group = fmt.Sprintf("shoal-%s-%.8s", c.Table, destination.Cluster)
-	}
+	return c.awaitBrokers(ctx, destination.Cluster)
+}
+
+// join starts a client.
+func (c *consumer) join() (err error) {
 	c.Log.Info("joining", "group", c.Group)
-	c.client, err = kgo.NewClient(slices.Concat(options, c.sources.subscription(), c.offsets.options(), []kgo.Opt{
+	c.offsets = newOffsets(c.Log, c.poster, c.Digest(append([]string{c.RecordKey}, c.Topics...)...))
+	c.client, err = kgo.NewClient(slices.Concat(c.login, c.sources.subscription(), c.offsets.options(), []kgo.Opt{
 		kgo.ConsumerGroup(c.Group), kgo.SessionTimeout(sessionTimeout), kgo.WithLogger(&clientLog{log: c.Log}),
 		// The markers of transactions have offsets too, which would otherwise show as lag.
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(),

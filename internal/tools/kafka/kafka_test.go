@@ -28,7 +28,7 @@ func TestRecordsAreReadAsMessagesAre(t *testing.T) {
 		record("p/l/a", `{"temp": `), record("d", `{"temp": 1}`), record("p/l/a", ""), record("p/l/c", `{"sensor": "t", "value": 3, "quality": "Bad", "ts": 1710324000}`))
 	stop := r.start()
 	r.awaitCommitted(6)
-	r.expect(everything, "p/l/a motor.rpm 1000000 900", "p/l/a temp 1000000 21.5", "p/l/b temp 1 7")
+	r.expect(everything, "p/l/a motor.rpm 1000000 900", "p/l/a temp 1000000 21.5", "p/l/b temp 0 7")
 	r.expect("SELECT device || ' ' || reason FROM rejected_readings", "c bad")
 	r.expectRefused("substring(reason FROM 'not JSON|does not fit') || substring(reason FROM ' \\(.*')",
 		"does not fit (partition 0, offset 3)", "not JSON (partition 0, offset 2)")
@@ -48,13 +48,14 @@ func TestTopicsAndKeysGiveLinesTheNamesThatTheyLack(t *testing.T) {
 	}
 	r.start()
 	r.awaitCommitted(3)
-	r.expect(everything, "own/l/d a 0 1", "own/l/e a 5 2", "p1/l/d a 150 1", "p1/l/e a 5 2", "p2/l/d a 30 1", "p2/l/e a 5 2")
+	r.expect(everything, "own/l/d a 0 1", "own/l/e a 5 2", "p1/l/d a 0 1", "p1/l/e a 5 2", "p2/l/d a 0 1", "p2/l/e a 5 2")
 }
 
 // gate stands before the cluster, and answers posts of readings with 503 while it is shut.
 type gate struct {
-	isShut  atomic.Bool
-	refused atomic.Int64
+	// isCut makes it fail every request.
+	isShut, isCut atomic.Bool
+	refused       atomic.Int64
 }
 
 func (r *rig) gate() *gate {
@@ -62,7 +63,7 @@ func (r *rig) gate() *gate {
 	r.must(err)
 	g, proxy := new(gate), httputil.NewSingleHostReverseProxy(target)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if g.isShut.Load() && request.Method == http.MethodPost && request.ContentLength > 0 {
+		if g.isCut.Load() || g.isShut.Load() && request.Method == http.MethodPost && request.ContentLength > 0 {
 			g.refused.Add(1)
 			http.Error(w, `{"code": "unavailable"}`, http.StatusServiceUnavailable)
 			return
@@ -82,14 +83,14 @@ func TestNothingIsCommittedBeforeItIsSaved(t *testing.T) {
 	r.send(record("p/l/d", `{"a": 1}`))
 	r.awaitCommitted(1)
 	g.isShut.Store(true)
-	r.send(record("p/l/d", `{"a": 2}`))
+	r.send(placed(0, 1, `{"a": 2}`))
 	// Each try outlasts two commits.
 	if r.await(func() bool { return g.refused.Load() > 2 }); r.committed() != 1 {
 		t.Fatal("a record was committed that is not saved")
 	}
 	g.isShut.Store(false)
 	r.awaitCommitted(2)
-	r.expect(everything, "p/l/d a 0 1", "p/l/d a 1 2")
+	r.expect(everything, "p/l/d a 0 1", "p/l/d a 1000 2")
 }
 
 func TestDeferredLinesHoldBackTheCommitAndNoOtherReading(t *testing.T) {
@@ -105,7 +106,7 @@ func TestDeferredLinesHoldBackTheCommitAndNoOtherReading(t *testing.T) {
 	r.start()
 	r.rows("SELECT shoal.limit_to_plants('kafka', NULL)::text")
 	r.awaitCommitted(2)
-	r.expect(everything, "p/l/d a 1 2", "q/l/d a 0 1")
+	r.expect(everything, "p/l/d a 0 2", "q/l/d a 0 1")
 }
 
 // commitLoss returns a switch that makes the brokers drop commits, which leaves what a kill would.
@@ -125,20 +126,20 @@ func TestRecordsWithNoTimeAreStoredOnceWhereverReadingResumes(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1)
 	stop := r.start()
-	r.send(record("p/l/d", `{"a": 1}`), record("p/l/d", `{"a": 2}`))
+	r.send(placed(0, 0, `{"a": 1}`), placed(0, 1, `{"a": 2}`))
 	r.awaitCommitted(2)
 	losesCommits := r.commitLoss()
 	losesCommits.Store(true)
-	r.send(record("p/l/d", `{"a": 3}`))
+	r.send(placed(0, 2, `{"a": 3}`))
 	r.await(func() bool { return r.rows("SELECT count(*)::text FROM readings") == "3" })
 	if _, err := stop(); err != nil || r.committed() != 2 {
 		t.Fatal(err, r.committed())
 	}
 	losesCommits.Store(false)
-	r.send(record("p/l/d", `{"a": 4}`))
+	r.send(placed(0, 3, `{"a": 4}`))
 	r.start()
 	r.awaitCommitted(4)
-	r.expect(everything, "p/l/d a 0 1", "p/l/d a 1 2", "p/l/d a 2 3", "p/l/d a 3 4")
+	r.expect(everything, "p/l/d a 0 1", "p/l/d a 1000 2", "p/l/d a 2000 3", "p/l/d a 3000 4")
 	r.expect("SELECT count(*)::text FROM rejected_readings", "0")
 }
 
@@ -152,7 +153,7 @@ func TestMembersThatComeAndGoKeepEachPartitionsOrder(t *testing.T) {
 			var records []*kgo.Record
 			for device := range devices {
 				each := record(fmt.Sprint("p/l/d", device), fmt.Sprintf(`{"n": %d}`, total/devices))
-				each.Timestamp = sent.Add(time.Duration(total/devices/3) * time.Millisecond)
+				each.Timestamp = sent.Add(time.Duration(total/devices) * time.Millisecond)
 				records, total = append(records, each), total+1
 			}
 			r.must(producer.ProduceSync(t.Context(), records...).FirstErr())
@@ -265,21 +266,4 @@ func TestASettingThatCannotWorkEndsTheCommand(t *testing.T) {
 	}
 	r.start()
 	r.awaitCommitted(1)
-}
-
-func TestALongRunOfOneTimestampKeepsClearOfTheNext(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1, 1)
-	var records []*kgo.Record
-	for i := range 3000 {
-		each := record("p/l/d", `{"part": 1}`)
-		each.Timestamp = sent.Add(time.Duration(i/1500) * time.Millisecond)
-		records = append(records, each)
-	}
-	last := record("p/l/d", `{"part": 1}`)
-	last.Timestamp = sent.Add(4 * time.Millisecond)
-	r.send(append(records, last)...)
-	r.start()
-	r.awaitCommitted(3001)
-	r.expect("SELECT sum(value) || ' ' || (max(ts) - min(ts)) FROM readings", "3001 00:00:00.004")
 }

@@ -16,7 +16,7 @@ import (
 type lane struct {
 	sources *sources
 	decoder bridge.Decoder
-	// labels is nil unless the format is JSON. claimer shares it with the cluster.
+	// claimer shares labels with the cluster.
 	labels  *bridge.Memory
 	claimer *bridge.Poster
 	// records are those of the current round, and out what they have made.
@@ -27,10 +27,10 @@ type lane struct {
 }
 
 func (c *consumer) newLane() *lane {
-	l := &lane{sources: c.sources.fresh(), decoder: bridge.LineFormat{Precision: c.Precision}}
-	if c.Format == "json" {
-		format := bridge.NewJSONFormat(&c.Settings)
-		l.decoder, l.labels, l.claimer = format, &format.Memory, bridge.NewPoster(&c.Settings)
+	format := bridge.NewJSONFormat(&c.Settings)
+	l := &lane{sources: c.sources.fresh(), decoder: format, labels: &format.Memory, claimer: bridge.NewPoster(&c.Settings)}
+	if c.Format == "line" {
+		l.decoder = bridge.LineFormat{Precision: c.Precision, Memory: l.labels}
 	}
 	return l
 }
@@ -42,7 +42,7 @@ func (l *lane) decodeAll(ctx context.Context) error {
 		for _, record := range l.records {
 			l.decode(record)
 		}
-		if l.labels == nil || len(l.records) == 0 {
+		if len(l.records) == 0 {
 			return nil
 		}
 		// Another may have been the first to give a sensor its label.
@@ -55,35 +55,56 @@ func (l *lane) decodeAll(ctx context.Context) error {
 
 func (l *lane) decode(a *arrival) {
 	l.out.Counts.Messages++
-	refused := len(l.out.Refused)
+	noted, refused := len(l.out.Refused), l.out.Counts.Refused
 	l.receipt = appendReceipt(l.receipt[:0], a.Record)
-	m := bridge.Message{Topic: a.Topic, Payload: withoutSchemaID(a.Value), Source: l.sources.of(a.Record), Arrived: a.nanos, Receipt: l.receipt}
-	if !isStamped(a.Record) {
+	m := bridge.Message{Topic: a.Topic, Payload: withoutSchemaID(a.Value), Receipt: l.receipt}
+	if m.Arrived = timeOf(a.Record); m.Arrived == 0 {
 		// The present time helps to read a value's own. A reading that got it would be doubled by a replay.
-		m.Retained, m.Arrived = true, time.Now().Truncate(time.Microsecond).UnixNano()
+		m.Retained, m.Arrived = true, now()
 	}
-	if m.Source != nil {
+	var err error
+	if m.Source, err = l.sources.of(a.Record); err == nil {
 		l.decoder.Decode(&m, &l.out)
 	} else if len(m.Payload) > 0 {
-		l.out.Refuse(m.Topic, m.Payload, fmt.Errorf("the key %.100q does not fit --record-key", a.Key))
+		l.out.Refuse(m.Topic, m.Payload, err)
 	}
-	for i := refused; i < len(l.out.Refused); i++ {
+	if l.out.Counts.Refused > refused {
+		// At the record's own time, it might expire at once.
+		l.out.KeepWhole(&bridge.Message{Topic: string(appendPlace(nil, a.Record)), Payload: a.Value, Key: a.Key, Arrived: now()})
+	}
+	for i := noted; i < len(l.out.Refused); i++ {
 		l.out.Refused[i].Reason += fmt.Sprintf(" (partition %d, offset %d)", a.Partition, a.Offset)
 	}
 }
 
+func now() int64 { return time.Now().Truncate(time.Microsecond).UnixNano() }
+
+// timeOf returns a record's timestamp in Unix nanoseconds, or 0 if it has none that can be believed.
+//
+// The client multiplies the milliseconds by a million. A finer unit overflows there, and leaves a time that is hardly ever a whole millisecond.
+func timeOf(record *kgo.Record) int64 {
+	nanos := record.Timestamp.UnixNano()
+	if nanos%int64(time.Millisecond) != 0 || record.Timestamp.Unix() < bridge.LeastUnixTime {
+		return 0
+	}
+	return nanos
+}
+
 // appendReceipt spells a bridge.Message's Receipt. A topic's name has nothing to escape.
 func appendReceipt(dst []byte, record *kgo.Record) []byte {
-	dst = append(append(dst, `kafka_record="`...), record.Topic...)
-	dst = strconv.AppendInt(append(dst, '/'), int64(record.Partition), 10)
-	return append(strconv.AppendInt(append(dst, '/'), record.Offset, 10), '"')
+	return append(appendPlace(append(dst, `kafka_record="`...), record), '"')
+}
+
+func appendPlace(dst []byte, record *kgo.Record) []byte {
+	dst = strconv.AppendInt(append(append(dst, record.Topic...), '/'), int64(record.Partition), 10)
+	return strconv.AppendInt(append(dst, '/'), record.Offset, 10)
 }
 
 // withoutSchemaID takes off what a schema registry's serializer puts before JSON: a zero and four bytes.
-func withoutSchemaID(value []byte) []byte {
+func withoutSchemaID(text []byte) []byte {
 	const headBytes = 5
-	if len(value) > headBytes && value[0] == 0 && bytes.ContainsAny(value[headBytes:headBytes+1], "{[") {
-		return value[headBytes:]
+	if len(text) > headBytes && text[0] == 0 && bytes.ContainsAny(text[headBytes:headBytes+1], `{["`) {
+		return text[headBytes:]
 	}
-	return value
+	return text
 }

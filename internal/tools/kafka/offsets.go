@@ -20,6 +20,8 @@ import (
 const (
 	commitEvery   = 250 * time.Millisecond
 	commitTimeout = 5 * time.Second
+	// mostCommitted bounds the partitions of one request. A broker writes it as one batch, which by default may have 1 MiB.
+	mostCommitted = 1000
 )
 
 type partitionID struct {
@@ -32,9 +34,8 @@ func (id partitionID) String() string { return fmt.Sprintf("%s, partition %d", i
 // partition is one for as long as it stays assigned.
 type partition struct {
 	partitionID
-	// next and taken belong to the reader. next is the offset that it expects, or negative if that is not known.
-	next  int64
-	taken taken
+	// next belongs to the reader. It is the offset that is expected, or negative if the group has none.
+	next int64
 	// saved and committed are under the lock of offsets.
 	saved, committed position
 }
@@ -42,22 +43,9 @@ type partition struct {
 // position is a place in a partition.
 type position struct {
 	*partition
-	// offset is the one that follows it, and epoch its leader's. metadata has what was taken before it.
-	offset   int64
-	epoch    int32
-	metadata string
-}
-
-// advance passes a record, and returns the time of its readings that have none, in Unix nanoseconds. That is 0 if it is not stamped.
-func (p *partition) advance(record *kgo.Record) int64 {
-	// The client goes back if a broker has lost records.
-	if record.Offset < p.next {
-		p.taken = nil
-	}
-	if p.next = record.Offset + 1; !isStamped(record) {
-		return 0
-	}
-	return p.taken.take(record.Timestamp.UnixMilli())*int64(time.Microsecond) + int64(p.shift())
+	// offset is the one that follows it, and epoch its leader's.
+	offset int64
+	epoch  int32
 }
 
 // latest keeps the last of each partition's positions.
@@ -73,13 +61,16 @@ func latest(positions []position) []position {
 type offsets struct {
 	log      *slog.Logger
 	failures clientLog
+	// proof is a commit's metadata once the poster has proved the flags. It tells that to any member with the same.
+	poster *bridge.Poster
+	proof  string
 	// committing is held throughout a commit, and is taken before mu.
 	committing, mu sync.Mutex
 	assigned       map[partitionID]*partition
 }
 
-func newOffsets(log *slog.Logger) *offsets {
-	return &offsets{log: log, failures: clientLog{log: log}, assigned: map[partitionID]*partition{}}
+func newOffsets(log *slog.Logger, poster *bridge.Poster, flags string) *offsets {
+	return &offsets{log: log, poster: poster, proof: "shoal flags " + flags, failures: clientLog{log: log}, assigned: map[partitionID]*partition{}}
 }
 
 func (o *offsets) options() []kgo.Opt {
@@ -105,8 +96,8 @@ func (o *offsets) resume(_ context.Context, _ *kgo.Client, fetched *kmsg.OffsetF
 	for _, topic := range fetched.Topics {
 		for _, committed := range topic.Partitions {
 			p := &partition{partitionID: partitionID{topic.Topic, committed.Partition}, next: committed.Offset}
-			if committed.Metadata != nil {
-				p.taken = takenOf(*committed.Metadata)
+			if committed.Metadata != nil && *committed.Metadata == o.proof {
+				o.poster.Prove()
 			}
 			o.assigned[p.partitionID] = p
 		}
@@ -136,6 +127,13 @@ func (o *offsets) drop(partitions map[string][]int32) {
 	}
 }
 
+// dropTopic forgets one that is gone. Its offsets would skip the records of a new one with its name.
+func (o *offsets) dropTopic(topic string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	maps.DeleteFunc(o.assigned, func(id partitionID, _ *partition) bool { return id.topic == topic })
+}
+
 func (o *offsets) noteSaved(positions []position) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -150,13 +148,12 @@ func (o *offsets) keepCommitting(ctx context.Context, client *kgo.Client) {
 	}
 }
 
-func (o *offsets) due() map[partitionID]position {
+func (o *offsets) due() (due []position) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	due := map[partitionID]position{}
-	for id, p := range o.assigned {
+	for _, p := range o.assigned {
 		if p.saved != p.committed {
-			due[id] = p.saved
+			due = append(due, p.saved)
 		}
 	}
 	return due
@@ -166,23 +163,29 @@ func (o *offsets) due() map[partitionID]position {
 func (o *offsets) commit(ctx context.Context, client *kgo.Client) {
 	o.committing.Lock()
 	defer o.committing.Unlock()
-	due, wanted := o.due(), map[string]map[int32]kgo.EpochOffset{}
-	if len(due) == 0 {
-		return
-	}
-	for id, p := range due {
-		if wanted[id.topic] == nil {
-			wanted[id.topic] = map[int32]kgo.EpochOffset{}
-		}
-		wanted[id.topic][id.number] = kgo.EpochOffset{Epoch: p.epoch, Offset: p.offset}
-	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
+	for some := range slices.Chunk(o.due(), mostCommitted) {
+		o.commitSome(ctx, client, some)
+	}
+}
+
+func (o *offsets) commitSome(ctx context.Context, client *kgo.Client, some []position) {
+	due, wanted := map[partitionID]position{}, map[string]map[int32]kgo.EpochOffset{}
+	for _, p := range some {
+		if due[p.partitionID] = p; wanted[p.topic] == nil {
+			wanted[p.topic] = map[int32]kgo.EpochOffset{}
+		}
+		wanted[p.topic][p.number] = kgo.EpochOffset{Epoch: p.epoch, Offset: p.offset}
+	}
+	var metadata string
+	if o.poster.IsProven() {
+		metadata = o.proof
+	}
 	ctx = kgo.PreCommitFnContext(ctx, func(request *kmsg.OffsetCommitRequest) error {
 		for _, topic := range request.Topics {
 			for i := range topic.Partitions {
-				p := due[partitionID{topic.Topic, topic.Partitions[i].Partition}]
-				topic.Partitions[i].Metadata = &p.metadata
+				topic.Partitions[i].Metadata = &metadata
 			}
 		}
 		return nil

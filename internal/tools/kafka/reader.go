@@ -7,6 +7,7 @@ import (
 	"runtime"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
 
@@ -25,11 +26,10 @@ type parcel struct {
 	reached []position
 }
 
-// arrival is a record in its partition. nanos is what advance has given it.
+// arrival is a record in its partition.
 type arrival struct {
 	*kgo.Record
 	partition *partition
-	nanos     int64
 }
 
 // reader turns what has been fetched into parcels.
@@ -37,10 +37,8 @@ type reader struct {
 	*consumer
 	lanes []*lane
 	// notes starts the next parcel.
-	notes bridge.Batch
-	// hasWorked says that a record has come, so that a later refusal is no wrong setting.
-	hasWorked bool
-	failures  clientLog
+	notes    bridge.Batch
+	failures clientLog
 }
 
 func (c *consumer) newReader() *reader {
@@ -88,10 +86,8 @@ func (r *reader) poll(ctx context.Context, polled []arrival) (_ []arrival, refus
 		}
 		r.hasWorked = true
 		p := r.offsets.partition(fetched.Topic, fetched.Partition)
-		if lost := min(fetched.LogStartOffset, fetched.Records[0].Offset) - p.next; lost > 0 && p.next >= 0 {
-			r.notes.Counts.Missed += lost
-			r.notes.Record(p.String(), nil, fmt.Errorf("a gap: the broker deleted the offsets from %d to %d before they were read", p.next, p.next+lost-1))
-		}
+		r.noteGap(p, min(fetched.LogStartOffset, fetched.Records[0].Offset))
+		p.next = fetched.Records[len(fetched.Records)-1].Offset + 1
 		for _, record := range fetched.Records {
 			polled = append(polled, arrival{Record: record, partition: p})
 		}
@@ -99,13 +95,28 @@ func (r *reader) poll(ctx context.Context, polled []arrival) (_ []arrival, refus
 	return polled, refusal
 }
 
-// noteFailure returns an error that shows a wrong setting. The client goes on after any.
+// noteGap takes the first offset that the broker still has.
+func (r *reader) noteGap(p *partition, first int64) {
+	switch {
+	case p.next >= 0 && first > p.next:
+		r.notes.Counts.Missed += first - p.next
+		r.notes.Record(p.String(), nil, fmt.Errorf("a gap: the broker deleted the offsets from %d to %d before they were read", p.next, first-1))
+	case p.next < 0 && first > 0:
+		r.notes.Record(p.String(), nil, fmt.Errorf("a gap: the broker has deleted the offsets up to %d, and the group has no commit to show that they were read; "+
+			"it is new, or has been away for longer than offsets.retention.minutes", first-1))
+	}
+}
+
+// noteFailure returns an error that shows a wrong setting, or errMadeAgain. The client goes on after any other.
 func (r *reader) noteFailure(fetched kgo.FetchTopicPartition) error {
 	_, isLoss := errors.AsType[*kgo.ErrDataLoss](fetched.Err)
 	switch {
 	case isStop(fetched.Err):
 	case isRefusal(fetched.Err) && !r.hasWorked:
 		return fmt.Errorf("the broker refuses: %w", fetched.Err)
+	case errors.Is(fetched.Err, kerr.UnknownTopicID):
+		r.offsets.dropTopic(fetched.Topic)
+		return fmt.Errorf("%w: %s", errMadeAgain, fetched.Topic)
 	case isLoss:
 		r.notes.Record(fetched.Topic, nil, fetched.Err)
 	default:
@@ -120,13 +131,12 @@ func (r *reader) decodeSome(ctx context.Context, polled []arrival) (next *parcel
 	const restOfLine = 32
 	for bytes := 0; len(polled) > 0 && bytes < bridge.BatchBytes; polled = polled[1:] {
 		a := &polled[0]
-		a.nanos = a.partition.advance(a.Record)
 		if bytes += len(a.Key) + len(a.Value) + restOfLine; !a.Attrs.IsControl() {
 			l := r.laneOf(a)
 			l.records = append(l.records, a)
 		}
 		if len(polled) == 1 || polled[1].partition != a.partition || bytes >= bridge.BatchBytes {
-			next.reached = append(next.reached, position{a.partition, a.Offset + 1, a.LeaderEpoch, a.partition.taken.metadata()})
+			next.reached = append(next.reached, position{a.partition, a.Offset + 1, a.LeaderEpoch})
 		}
 	}
 	var decoding errgroup.Group
@@ -138,6 +148,8 @@ func (r *reader) decodeSome(ctx context.Context, polled []arrival) (next *parcel
 		next.Add(&l.out)
 		l.records = l.records[:0]
 	}
+	// A commit stands for all of them.
+	next.Deliveries = []bridge.Delivery{{Span: bridge.Span{To: len(next.Lines)}, IsKept: true}}
 	return next, polled, err
 }
 

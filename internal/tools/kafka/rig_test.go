@@ -12,12 +12,12 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tools/bridge"
 )
 
-// The first partition of this topic has no shift.
 const topic, group = "telemetry81", "plant"
 
 // sent is 2024-03-13T10:00:00Z.
@@ -83,6 +83,17 @@ func (r *rig) send(records ...*kgo.Record) {
 	r.must(r.producer().ProduceSync(r.t.Context(), records...).FirstErr())
 }
 
+// commit sets the offset of the first partition, as an operator's tool does.
+func (r *rig) commit(offset int64) {
+	r.t.Helper()
+	request := kmsg.NewPtrOffsetCommitRequest()
+	request.Group, request.Topics = group, []kmsg.OffsetCommitRequestTopic{{Topic: topic, TopicID: r.brokers.TopicInfo(topic).TopicID,
+		Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: offset, LeaderEpoch: -1}}}}
+	if _, err := request.RequestWith(r.t.Context(), r.producer()); err != nil || r.committed() != offset {
+		r.t.Fatalf("the offset is %d: %v", r.committed(), err)
+	}
+}
+
 func (r *rig) must(err error) {
 	r.t.Helper()
 	if err != nil {
@@ -128,8 +139,10 @@ func (r *rig) await(done func() bool) {
 }
 
 // committed returns the sum of the group's offsets.
-func (r *rig) committed() (total int64) {
-	if info := r.brokers.GroupInfo(group); info != nil {
+func (r *rig) committed() int64 { return r.committedBy(group) }
+
+func (r *rig) committedBy(name string) (total int64) {
+	if info := r.brokers.GroupInfo(name); info != nil {
 		for _, partitions := range info.Commits {
 			for _, commit := range partitions {
 				total += commit.Offset

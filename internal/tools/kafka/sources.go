@@ -1,10 +1,15 @@
 package kafka
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
+	"github.com/tidwall/gjson"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"shoal/internal/tools/bridge"
@@ -19,9 +24,11 @@ type sources struct {
 	written []string
 	topics  []*naming.Pattern
 	// key is nil if keys give no names.
-	key      *naming.Pattern
-	defaults [4]string
-	known    map[origin]*bridge.Source
+	key *naming.Pattern
+	// keysAreLabels says that nobody has said what they mean.
+	keysAreLabels bool
+	defaults      [4]string
+	known         map[origin]*bridge.Source
 }
 
 type origin struct{ topic, key string }
@@ -38,11 +45,11 @@ func newSources(config *Config) (s *sources, err error) {
 		}
 		s.topics = append(s.topics, pattern)
 	}
-	if config.RecordKey == "" {
+	if s.keysAreLabels = config.RecordKey == ""; s.keysAreLabels || config.RecordKey == "*" {
 		return s, nil
 	}
 	if s.key, err = naming.Parse(config.RecordKey); err == nil && !slices.ContainsFunc([]int{bridge.PlantName, bridge.LineName, bridge.DeviceName, bridge.SensorName}, s.key.Gives) {
-		err = fmt.Errorf("--record-key %s names nothing; write it as in '{plant}/{line}/{device}'", config.RecordKey)
+		err = fmt.Errorf("--record-key %s names nothing; write it as in '{plant}/{line}/{device}', or as '*' if keys mean nothing", config.RecordKey)
 	}
 	return s, err
 }
@@ -68,31 +75,57 @@ func (s *sources) subscription() []kgo.Opt {
 	return []kgo.Opt{kgo.ConsumeTopics(expressions...), kgo.ConsumeRegex()}
 }
 
-// of returns nil if the key does not fit its pattern.
-func (s *sources) of(record *kgo.Record) *bridge.Source {
+// patternOf returns the first that a topic fits, or nil.
+func (s *sources) patternOf(topic string) *naming.Pattern {
+	if at := slices.IndexFunc(s.topics, func(p *naming.Pattern) bool { return p.Fits(topic) }); at >= 0 {
+		return s.topics[at]
+	}
+	return nil
+}
+
+// of fails if the key does not fit its pattern.
+func (s *sources) of(record *kgo.Record) (*bridge.Source, error) {
 	var key []byte
-	if s.key != nil {
+	if s.key != nil || s.keysAreLabels {
 		key = record.Key
 	}
 	if source, isKnown := s.known[origin{record.Topic, string(key)}]; isKnown {
-		return source
+		return source, nil
 	}
-	from, names := origin{record.Topic, string(key)}, [4]string{}
-	if s.key != nil {
-		var fits bool
-		if names, fits = s.key.Split(from.key, names); !fits {
-			return nil
-		}
+	source, names := new(bridge.Source), [4]string{}
+	switch text, isText := textOfKey(key); {
+	case s.key == nil:
+		source.RecordKey = text
+	case !isText:
+		return nil, fmt.Errorf("the key %.100q is no text, so it does not fit --record-key", key)
+	case !s.key.Fits(text):
+		return nil, fmt.Errorf("the key %.100q does not fit --record-key", text)
+	default:
+		names, _ = s.key.Split(text, names)
 	}
-	if at := slices.IndexFunc(s.topics, func(p *naming.Pattern) bool { return p.Fits(from.topic) }); at >= 0 {
-		names, _ = s.topics[at].Split(from.topic, names)
+	if pattern := s.patternOf(record.Topic); pattern != nil {
+		names, _ = pattern.Split(record.Topic, names)
 	}
-	source := new(bridge.Source)
 	if source.Give(names, s.defaults); len(s.known) == knownSources {
 		clear(s.known)
 	}
 	if len(key) <= longestKnownKey {
-		s.known[from] = source
+		s.known[origin{record.Topic, string(key)}] = source
 	}
-	return source
+	return source, nil
+}
+
+// textOfKey undoes what a serializer of JSON does to a string. It spells any other structure, and any binary key, in a way that is no name.
+func textOfKey(key []byte) (text string, isText bool) {
+	key = withoutSchemaID(key)
+	if text = string(key); bytes.ContainsAny(key[:min(len(key), 1)], `{["`) && gjson.Valid(text) {
+		value := bridge.WithoutSchema(gjson.Parse(text))
+		if text = value.String(); value.Type == gjson.JSON {
+			return text, false
+		}
+	}
+	if !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) {
+		return fmt.Sprintf("0x%x", key), false
+	}
+	return text, true
 }

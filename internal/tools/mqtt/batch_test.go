@@ -1,8 +1,10 @@
 package mqtt
 
 import (
+	"bytes"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -72,5 +74,29 @@ func TestEachConnectionTrustsTheNewestAuthority(t *testing.T) {
 	trusted = node.Client().Transport.(*http.Transport).TLSClientConfig
 	if _, after := p.Check(t.Context()); !bridge.IsUnverified(before) || after != nil {
 		t.Errorf("got %v, and then %v", before, after)
+	}
+}
+
+func TestNoLinePassesADeferredOneOfItsDevice(t *testing.T) {
+	const older, newer, other = "t,device=d a=1 1\n", "t,quality=Good,device=d a=1 2\n", "t,device=e a=1 3\n"
+	// A proxy takes one line at a time, and the right comes after the first.
+	taken := make(chan string, 3)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch body, _ := io.ReadAll(r.Body); {
+		case bytes.Count(body, []byte("\n")) > 1:
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+		case string(body) == older:
+			fmt.Fprint(w, `{"deferred": 1, "deferred_lines": [1], "deferred_for": "the right", "lines": []}`)
+		default:
+			if bytes.HasPrefix(body, []byte("t,")) {
+				taken <- string(body)
+			}
+			w.WriteHeader(http.StatusNoContent)
+		}
+	}))
+	defer node.Close()
+	p := bridge.NewPoster(&bridge.Settings{Cluster: bridge.Cluster{URLs: []string{node.URL}}, Log: slog.New(slog.DiscardHandler)})
+	if _, err := p.Save(t.Context(), &bridge.Batch{Lines: []byte(older + newer + other)}); err != nil || len(taken) != 1 || <-taken != other || string(p.Waiting.Lines) != older+newer {
+		t.Errorf("%q wait: %v", p.Waiting.Lines, err)
 	}
 }

@@ -78,15 +78,21 @@ func (s *subscriber) dial(ctx context.Context) (net.Conn, error) {
 }
 
 // connect prefers MQTT 5, in which a client can widen its window.
+//
+// A broker that stands still or restarts fails at that as an old one does. So it is taken for old only if it fails again just after it has answered 3.1.1.
 func (s *subscriber) connect(ctx context.Context) (*connection, error) {
 	c, err := s.connectBy(ctx, new(version5))
-	if errors.Is(err, errNoSession) {
-		var oldErr error
-		if c, oldErr = s.connectBy(ctx, new(version3)); oldErr == nil || !bridge.IsAlert(err) {
-			err = oldErr
-		}
+	lacks5 := errors.Is(err, errNoSession) && s.isOld
+	if errors.Is(err, errNoSession) && !s.isOld && s.answersOld(ctx) {
+		c, err = s.connectBy(ctx, new(version5))
+		lacks5 = errors.Is(err, errNoSession)
 	}
-	if bridge.IsAlert(err) {
+	if lacks5 {
+		c, err = s.connectBy(ctx, new(version3))
+	}
+	if err == nil {
+		s.isOld = lacks5
+	} else if bridge.IsAlert(err) {
 		err = refusal{fmt.Errorf("the broker refuses the connection; check --broker-cert: %w", err)}
 	}
 	return c, err

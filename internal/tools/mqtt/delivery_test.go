@@ -74,7 +74,7 @@ func TestAMistypedMeasurementStopsNoOtherMessage(t *testing.T) {
 	r.config.Broker.Host = r.broker.Old("")
 	client := r.mustStart()
 	// These are more than may wait in the subscriber, and than the broker has in flight.
-	client.Send("p/l/d", strings.Repeat(`raedings note="`+strings.Repeat("x", 60_000)+"\"\n", bridge.BatchBytes/60_000+1))
+	client.Send("p/l/d", strings.Repeat(`raedings note="`+strings.Repeat("x", 60_000)+"\" 1710324000000000000\n", bridge.BatchBytes/60_000+1))
 	for range 50 {
 		client.Send("p/l/d", "raedings a=1")
 	}

@@ -17,7 +17,7 @@ func TestAMessageIsSavedBehindAnyAmountOfDeferredLines(t *testing.T) {
 	topics, _ := parseTopics(&r.config)
 	s := &subscriber{poster: bridge.NewPoster(&r.config.Settings), session: new(session), intake: intake{topics: topics, format: plainFormat{bridge.LineFormat{Precision: time.Nanosecond}, topics}}}
 	c := &connection{queue: newQueue(&s.intake)}
-	forbidden := `readings,plant=q note="` + strings.Repeat("x", 1000) + "\"\n"
+	forbidden := `readings,plant=q note="` + strings.Repeat("x", 1000) + "\" 1710324000000000000\n"
 	for _, payload := range []string{strings.Repeat(forbidden, bridge.BatchBytes/len(forbidden)+1), "readings a=1"} {
 		c.queue.add(&message{topic: "p/l/d", payload: []byte(payload)})
 		if _, err := s.saveNext(t.Context(), c, false); err != nil || !strings.Contains(s.poster.WaitsFor, `plant "q"`) {

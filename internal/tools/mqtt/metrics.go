@@ -24,7 +24,7 @@ func (c *metricContext) refuse(name string, m *metric, cause error) {
 	if err != nil {
 		value = base64.StdEncoding.AppendEncode(nil, m.value.bytes[:min(len(m.value.bytes), 4096)])
 	}
-	c.out.Refuse(c.topic, fmt.Appendf(nil, "%.1100s at %d ms: %s", cmp.Or(name, fmt.Sprint("alias ", m.alias)), m.millis, value), cause)
+	c.message.refuse(c.out, fmt.Appendf(nil, "%.1100s at %d ms: %s", cmp.Or(name, fmt.Sprint("alias ", m.alias)), m.millis, value), cause)
 }
 
 // takeMetrics adds the metrics of a payload or, under a prefix, the members of a template. It reports whether births have named them all.

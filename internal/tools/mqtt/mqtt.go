@@ -2,7 +2,7 @@
 //
 // Its invariants:
 //  1. Messages are saved in the order that the broker sent them, as only one post is in flight, and deferred lines lead each post.
-//  2. A message is acknowledged only once its readings are saved or rejected, and what cannot be read is recorded as refused. A reading that is in doubt is rejected.
+//  2. A message is acknowledged only once its readings are saved or rejected, and it is kept whole if any of it cannot be read. A reading that is in doubt is rejected.
 //  3. Every line has a timestamp before it is posted, so a post can be sent again to any node.
 //  4. All that one connection received is saved or deferred before the next connection is made.
 //
@@ -53,8 +53,8 @@ type plainFormat struct {
 }
 
 func (f plainFormat) decode(m *message, out *bridge.Batch) {
-	plain := bridge.Message{Topic: m.topic, Payload: m.payload, Source: f.topics.names(m.topic), Retained: m.retained, Arrived: m.arrived}
-	f.Decode(&plain, out)
+	plain := bridge.Message{Topic: m.topic, Payload: m.payload, Source: f.topics.names(m.topic), Retained: m.retained, Arrived: m.arrived, Follows: m.follows}
+	bridge.DecodeOrKeep(f.Decoder, &plain, out)
 	m.countsFromArrival = plain.CountsFromArrival
 }
 
@@ -70,10 +70,22 @@ type message struct {
 	isResent bool
 	// arrived is in Unix nanoseconds. It is a whole microsecond, and later for each message.
 	arrived int64
+	// follows is the newest time that has been saved of its topic, or 0.
+	follows int64
 	// countsFromArrival is set by a format that has made other times of arrived. They would differ if the message came again.
 	countsFromArrival bool
 	// excessBytes, unless it is 0, is the size of a message that was too large to be read. payload is then its start.
 	excessBytes int
+	// isKeptWhole says that a batch has the lines that keep it.
+	isKeptWhole bool
+}
+
+// refuse notes what cannot be read of a message of Sparkplug, and keeps all of that once.
+func (m *message) refuse(out *bridge.Batch, part []byte, cause error) {
+	if out.Refuse(m.topic, part, cause); !m.isKeptWhole {
+		m.isKeptWhole = true
+		out.KeepWhole(&bridge.Message{Topic: m.topic, Payload: m.payload, Arrived: m.arrived})
+	}
 }
 
 type subscriber struct {
@@ -81,8 +93,12 @@ type subscriber struct {
 	intake
 	poster  *bridge.Poster
 	session *session
+	// flags is the digest of those that decide whether a message can be read.
+	flags string
 	// hasWorked says that the broker has taken the subscription once, so that a later refusal is no wrong setting.
 	hasWorked atomic.Bool
+	// isOld says that the last connection spoke 3.1.1.
+	isOld bool
 	// inquiries counts the connections in a row that have ended while the broker was asked whether it is NATS.
 	inquiries atomic.Int64
 }
@@ -137,7 +153,10 @@ func Run(ctx context.Context, config Config) (_ bridge.Counts, err error) {
 // begin takes up where the last run ended.
 func (s *subscriber) begin(ctx context.Context, destination ingest.Destination) error {
 	s.ClientID, s.maxFuture = s.session.ClientID, destination.MaxFuture
-	s.topics.addFormer(s.session.FormerTopics)
+	s.topics.addFormer(s.session.FormerTopics, s.session.Unsaved)
+	if s.flags = s.Digest(s.Topics...); s.session.Proven == s.flags {
+		s.poster.Prove()
+	}
 	if s.session.isSameCluster {
 		s.session.read(savedFile, &s.saved.topics)
 	}
@@ -234,6 +253,9 @@ func (s *subscriber) saveNext(ctx context.Context, c *connection, isStopping boo
 	s.session.write(c.queue.noteSaved(b.unkept, false))
 	if c.isSubscribed.Load() {
 		s.session.settle(s.topics.subscribed)
+	}
+	if s.poster.IsProven() {
+		s.session.prove(s.flags)
 	}
 	s.poster.Report()
 	return false, nil

@@ -110,7 +110,7 @@ func (q *queue) add(m *message) bool {
 		// Its lines that have a time of their own are those of the other message.
 		b.KeepOnly(from, m.arrived)
 	}
-	d := bridge.Delivery{Span: bridge.Span{From: from, To: len(b.Lines)}, PacketID: m.packetID, IsOwed: m.packetID != 0}
+	d := bridge.Delivery{Span: bridge.Span{From: from, To: len(b.Lines)}, PacketID: m.packetID, IsKept: m.packetID != 0, IsOwed: m.packetID != 0}
 	if mayBeSaved || m.countsFromArrival && novelty != isNew {
 		d.Doubtful = bridge.AnyTime
 	} else if novelty == isDoubtful || novelty == isTwin {
@@ -136,7 +136,7 @@ func (q *queue) decodeLocked(m *message, b *bridge.Batch) (_ trace, mayBeSaved b
 		return decoded, false
 	}
 	before := *b
-	if m.excessBytes > 0 {
+	if m.follows = q.saved.topics[decoded.topic].Newest; m.excessBytes > 0 {
 		b.Refuse(m.topic, m.payload, fmt.Errorf("the message has %d MiB, and the limit is %d MiB", m.excessBytes>>20, mostPacketBytes>>20))
 	} else {
 		q.format.decode(m, b)
@@ -225,6 +225,15 @@ func (q *queue) expectTwins(outdated []string) {
 		q.twins = twins{}
 	} else if !slices.Equal(q.twins.outdated, outdated) {
 		q.twins = twins{outdated: outdated, current: q.topics.subscribed, given: q.twins.given, owed: map[fingerprint]int{}}
+	}
+}
+
+// forgetUnsaved says that the queue of the former filters has been saved.
+func (q *queue) forgetUnsaved() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.closed {
+		q.topics.unsaved = nil
 	}
 }
 

@@ -15,6 +15,8 @@ const crossingTime = time.Minute
 // a repeat only if its id cannot have been given out again. In doubt it is kept as rejected, and so is neither doubled nor lost.
 type repeats struct {
 	last map[uint16]receipt
+	// behind has, in the broker's order, the further messages that got an id while it was in flight, as Mosquitto lets them.
+	behind map[uint16][]receipt
 	// count is of the messages so far, and connection of the connections. reusesIDs says that the broker does not use up the ids before it starts again.
 	count, connection int
 	reusesIDs         bool
@@ -55,7 +57,7 @@ const (
 // judge tells whether a message has come before, and notes it.
 func (r *repeats) judge(m *message) novelty {
 	if r.last == nil {
-		r.last = map[uint16]receipt{}
+		r.last, r.behind = map[uint16]receipt{}, map[uint16][]receipt{}
 	}
 	hash := m.fingerprint()
 	last, isKnown := r.last[m.packetID]
@@ -63,6 +65,10 @@ func (r *repeats) judge(m *message) novelty {
 	isEqual := isKnown && m.isResent && last.hash == hash
 	if r.heardOn != r.connection {
 		r.resume(isEqual && !last.isConfirmed || m.packetID == r.newest%math.MaxUint16+1)
+	}
+	isDue := isEqual && isOwed && last.connection != r.connection
+	if judged, isBehind := r.judgeBehind(m, hash, isDue); isBehind {
+		return judged
 	}
 	var judged novelty
 	switch {
@@ -78,13 +84,37 @@ func (r *repeats) judge(m *message) novelty {
 		r.settle(last)
 		judged = isDoubtful
 	}
-	if r.count, r.newest, r.reusesIDs = r.count+1, m.packetID, r.reusesIDs || isRecent; !isOwed || last.connection != r.connection {
-		r.last[m.packetID] = receipt{hash: hash, packetID: m.packetID, number: r.count, connection: r.connection}
+	r.count, r.newest, r.reusesIDs = r.count+1, m.packetID, r.reusesIDs || isRecent
+	if own := (receipt{hash: hash, packetID: m.packetID, number: r.count, connection: r.connection}); isKnown && r.isInFlight(last) || slices.ContainsFunc(r.behind[m.packetID], r.isInFlight) {
+		r.behind[m.packetID] = append(r.behind[m.packetID], own)
+	} else {
+		r.last[m.packetID] = own
+		delete(r.behind, m.packetID)
 	}
 	if judged == isNew {
 		r.newOn = r.connection
 	}
 	return judged
+}
+
+func (r *repeats) isInFlight(each receipt) bool {
+	return each.acknowledgedAt.IsZero() && each.connection == r.connection
+}
+
+// judgeBehind looks for a message among those that an earlier connection brought behind another of its id. firstIsDue says that it is that other.
+func (r *repeats) judgeBehind(m *message, hash fingerprint, firstIsDue bool) (_ novelty, isBehind bool) {
+	behind := r.behind[m.packetID]
+	at := slices.IndexFunc(behind, func(each receipt) bool {
+		return each.hash == hash && each.connection != r.connection && !each.isConfirmed
+	})
+	if at < 0 || firstIsDue || !m.isResent {
+		return isNew, false
+	}
+	wasOwed := behind[at].acknowledgedAt.IsZero()
+	if behind[at].connection, behind[at].acknowledgedAt = r.connection, (time.Time{}); wasOwed {
+		return isRepeat, true
+	}
+	return isDoubtful, true
 }
 
 // resume takes a connection's first message. keepsIDs says that its id follows from those before.
@@ -157,7 +187,10 @@ func (r *repeats) noteDecoded(packetID uint16, decoded trace) {
 func (r *repeats) acknowledge(packetIDs []uint16) {
 	now := time.Now()
 	for _, id := range packetIDs {
-		if last, isKnown := r.last[id]; isKnown {
+		last, isKnown := r.last[id]
+		if at := slices.IndexFunc(r.behind[id], r.isInFlight); at >= 0 && !r.isInFlight(last) {
+			r.behind[id][at].acknowledgedAt = now
+		} else if isKnown {
 			last.acknowledgedAt = now
 			r.last[id] = last
 		}
@@ -166,11 +199,18 @@ func (r *repeats) acknowledge(packetIDs []uint16) {
 
 func (r *repeats) confirm(packetIDs []uint16, by time.Time) {
 	for _, id := range packetIDs {
-		if last := r.last[id]; !last.acknowledgedAt.IsZero() && !last.acknowledgedAt.After(by) {
-			last.isConfirmed = true
+		if last, isKnown := r.last[id]; isKnown {
+			last.confirm(by)
 			r.last[id] = last
 		}
+		for i := range r.behind[id] {
+			r.behind[id][i].confirm(by)
+		}
 	}
+}
+
+func (r *receipt) confirm(by time.Time) {
+	r.isConfirmed = r.isConfirmed || !r.acknowledgedAt.IsZero() && !r.acknowledgedAt.After(by)
 }
 
 // twins knows the messages that fit several of a session's filters, since a broker may send one for each. It is zero unless the session has such filters.

@@ -29,6 +29,8 @@ type session struct {
 	// HostID is empty unless the format is Sparkplug.
 	HostID               string
 	Topics, FormerTopics []string
+	// Unsaved has the former topics whose queue no run has saved to its end.
+	Unsaved []string `json:",omitzero"`
 	// Filters has all that the broker may have for it. Settled has those that it surely has.
 	Filters, Settled []string
 	// AwaitsResend says that messages may have been left in flight at a broker of MQTT 3.1.1.
@@ -37,6 +39,8 @@ type session struct {
 	HasOverlap bool `json:",omitzero"`
 	// MayHaveGiven says that the broker may have filters that overlap, just as they were given, from a subscriber that kept no state.
 	MayHaveGiven bool `json:",omitzero"`
+	// Proven is the digest of the last flags that were known to be right.
+	Proven string `json:",omitzero"`
 
 	dir string
 	// lock is nil if nothing can be remembered.
@@ -82,7 +86,9 @@ func openSession(config *Config, t *topics, cluster string) (*session, error) {
 	if s.isSameCluster = s.sharesCluster(&wanted); !s.isSameCluster {
 		s.Settled = nil
 	}
-	s.FormerTopics = slices.DeleteFunc(append(s.Topics, s.FormerTopics...), func(topic string) bool { return slices.Contains(config.Topics, topic) })
+	isCurrent := func(topic string) bool { return slices.Contains(config.Topics, topic) }
+	s.FormerTopics = slices.DeleteFunc(slices.Concat(s.Topics, s.FormerTopics), isCurrent)
+	s.Unsaved = slices.DeleteFunc(slices.Concat(s.Topics, s.Unsaved), isCurrent)
 	s.Filters = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Filters, t.wanted, t.subscribed))))
 	s.ClientID, s.Flags, s.Cluster, s.HostID, s.Topics = wanted.ClientID, cmp.Or(wanted.Flags, s.Flags), cluster, wanted.HostID, config.Topics
 	s.store()
@@ -150,8 +156,8 @@ func (s *session) outdatedFilters(t *topics) []string {
 
 // settle notes that the broker has just these filters, and has sent their retained messages.
 func (s *session) settle(filters []string) {
-	if !slices.Equal(s.Settled, filters) || !slices.Equal(s.Filters, filters) {
-		s.Filters, s.Settled, s.HasOverlap, s.MayHaveGiven = filters, filters, false, false
+	if !slices.Equal(s.Settled, filters) || !slices.Equal(s.Filters, filters) || len(s.Unsaved) > 0 {
+		s.Filters, s.Settled, s.Unsaved, s.HasOverlap, s.MayHaveGiven = filters, filters, nil, false, false
 		s.store()
 	}
 }
@@ -160,6 +166,13 @@ func (s *session) settle(filters []string) {
 func (s *session) unsettle() {
 	if s.Settled != nil || s.MayHaveGiven {
 		s.Settled, s.MayHaveGiven = nil, false
+		s.store()
+	}
+}
+
+func (s *session) prove(flags string) {
+	if s.Proven != flags {
+		s.Proven = flags
 		s.store()
 	}
 }

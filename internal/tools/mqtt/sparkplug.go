@@ -147,7 +147,7 @@ func (h *sparkplugHost) decode(m *message, out *bridge.Batch) {
 		}
 	}
 	if err != nil {
-		out.Refuse(m.topic, base64.StdEncoding.AppendEncode(nil, m.payload[:min(len(m.payload), 4096)]), err)
+		m.refuse(out, base64.StdEncoding.AppendEncode(nil, m.payload[:min(len(m.payload), 4096)]), err)
 	}
 }
 

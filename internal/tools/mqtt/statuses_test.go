@@ -46,7 +46,8 @@ var sensorAndValue = regexp.MustCompile(`sensor=([^ ,]+)(?:,quality=(.+))? value
 
 func (r *hostRig) save() {
 	r.release(func() *bridge.Batch { return &r.out }, true)
-	entries := r.out.Entries()
+	// Those that are set aside start with a space.
+	entries := slices.DeleteFunc(r.out.Entries(), func(entry bridge.Span) bool { return r.out.Text(entry)[0] == ' ' })
 	slices.SortStableFunc(entries, func(a, b bridge.Span) int { return cmp.Compare(r.out.TimeOf(a), r.out.TimeOf(b)) })
 	for _, entry := range entries {
 		found, at := sensorAndValue.FindStringSubmatch(string(r.out.Text(entry))), r.out.TimeOf(entry)

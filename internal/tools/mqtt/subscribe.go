@@ -45,6 +45,7 @@ func (s *subscriber) subscribe(c *connection) error {
 	if err := c.giveUpOutdated(filters); err != nil {
 		return err
 	}
+	c.queue.forgetUnsaved()
 	c.isSubscribed.Store(true)
 	announce()
 	return nil

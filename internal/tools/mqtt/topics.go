@@ -20,6 +20,8 @@ type topics struct {
 	written [][]string
 	// wanted has the first filters, which are those of this run. subscribed covers them, and no two of its own overlap.
 	wanted, subscribed []string
+	// unsaved has the filters of earlier runs whose queue may not be saved yet.
+	unsaved []string
 	// patterns holds that of each filter, or nil if it has no placeholders.
 	patterns []*naming.Pattern
 	defaults [4]string
@@ -62,8 +64,11 @@ func parseTopics(config *Config) (*topics, error) {
 	return t, nil
 }
 
-// addFormer adds topics that the session once had, since the broker may still hold their messages.
-func (t *topics) addFormer(written []string) {
+// addFormer adds topics that the session once had, since the broker may still hold their messages. Of unsaved it is likely to.
+func (t *topics) addFormer(written, unsaved []string) {
+	if former, err := parseTopics(&Config{Topics: unsaved}); err == nil {
+		t.unsaved = former.wanted
+	}
 	if former, err := parseTopics(&Config{Topics: written}); err == nil {
 		t.filters, t.written, t.patterns = append(t.filters, former.filters...), append(t.written, former.written...), append(t.patterns, former.patterns...)
 	}
@@ -71,7 +76,7 @@ func (t *topics) addFormer(written []string) {
 
 // isUnwanted reports whether a topic's messages come only because two filters were widened into one.
 func (t *topics) isUnwanted(topic string) bool {
-	return len(t.subscribed) < len(t.wanted) && !fitsAny(t.wanted, topic) && fitsAny(t.subscribed, topic)
+	return len(t.subscribed) < len(t.wanted) && !fitsAny(t.wanted, topic) && !fitsAny(t.unsaved, topic) && fitsAny(t.subscribed, topic)
 }
 
 func (t *topics) names(topic string) *bridge.Source {

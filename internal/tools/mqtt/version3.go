@@ -16,6 +16,9 @@ import (
 	"github.com/eclipse/paho.mqtt.golang/packets"
 )
 
+// protocolLevel is how a greeting names 3.1.1.
+const protocolLevel = 4
+
 // version3 is MQTT 3.1.1. The broker alone sets the window and the session's life, and
 // sends its retained messages again with every connection.
 type version3 struct {
@@ -40,11 +43,32 @@ func (f forgetful) Put(key string, packet packets.ControlPacket) {
 	}
 }
 
+// answersOld reports whether the broker gives any answer to a greeting of 3.1.1. It leaves the session alone, whose messages would start to come.
+func (s *subscriber) answersOld(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	conn, err := s.dial(ctx)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	password, hasPassword := s.Broker.User.Password()
+	greeting := packets.ConnectPacket{FixedHeader: packets.FixedHeader{MessageType: packets.Connect}, ProtocolName: "MQTT", ProtocolVersion: protocolLevel,
+		CleanSession: true, ClientIdentifier: "shoal-" + digest(s.ClientID, "probe"), Keepalive: keepAliveSecs,
+		Username: s.Broker.User.Username(), UsernameFlag: s.Broker.User != nil, Password: []byte(password), PasswordFlag: hasPassword}
+	var first [1]byte
+	if err = greeting.Write(conn); err == nil {
+		_, err = conn.Read(first[:])
+	}
+	_ = packets.NewControlPacket(packets.Disconnect).Write(conn) // It only spares the broker's log a complaint.
+	return err == nil && first[0]>>4 == packets.Connack
+}
+
 func (*version3) version() string { return "3.1.1" }
 
 func (v *version3) greet(ctx context.Context, c *connection, config *Config) (hasSession bool, _ error) {
-	const level = 4
-	options := paho3.NewClientOptions().SetProtocolVersion(level).SetClientID(config.ClientID).SetCleanSession(c.presence != nil).
+	options := paho3.NewClientOptions().SetProtocolVersion(protocolLevel).SetClientID(config.ClientID).SetCleanSession(c.presence != nil).
 		SetAutoReconnect(false).SetAutoAckDisabled(true).SetStore(forgetful{paho3.NewMemoryStore(), &v.read}).
 		SetCustomOpenConnectionFn(func(*url.URL, paho3.ClientOptions) (net.Conn, error) { return c.socket, nil }).
 		SetDefaultPublishHandler(func(_ paho3.Client, m paho3.Message) {

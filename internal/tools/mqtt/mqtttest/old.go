@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 )
 
 // Old returns the address of a front for the broker that speaks only MQTT 3.1.1. It gives a client of MQTT 5 an answer, which may be empty, and hangs up.
@@ -18,6 +19,17 @@ func (b *Broker) Answering(answer string) string {
 		defer client.Close()
 		_, _ = io.WriteString(client, answer)
 		_, _ = io.Copy(io.Discard, client)
+	})
+}
+
+// FailingOnce returns the address of a front that hangs up on its first client, as a broker that restarts does.
+func (b *Broker) FailingOnce() string {
+	var hasFailed atomic.Bool
+	return b.front(func(client net.Conn) {
+		defer client.Close()
+		if hasFailed.Swap(true) {
+			b.relay(client, client)
+		}
 	})
 }
 
@@ -41,6 +53,10 @@ func (b *Broker) relayOld(client net.Conn, answer string) {
 		_, _ = io.WriteString(client, answer)
 		return
 	}
+	b.relay(client, in)
+}
+
+func (b *Broker) relay(client net.Conn, in io.Reader) {
 	broker, err := net.Dial("tcp", b.Address)
 	if err != nil {
 		return

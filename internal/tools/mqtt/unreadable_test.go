@@ -1,0 +1,89 @@
+package mqtt
+
+import (
+	"encoding/base64"
+	"fmt"
+	"strings"
+	"testing"
+
+	"shoal/internal/tools/bridge"
+)
+
+// keptWhole lists the unreadable messages, with the pieces of each joined.
+const keptWhole = `SELECT string_agg(value, '' ORDER BY sensor) FROM rejected_text_readings
+	WHERE reason = 'unreadable' AND sensor LIKE '%.message%' GROUP BY ts ORDER BY ts`
+
+func TestAWrongFlagLeavesTheQueueWithTheBroker(t *testing.T) {
+	for name, spoil := range map[string]func(*Config){
+		"--format":  func(c *Config) { c.Format = "line" },
+		"no --line": func(c *Config) { c.Topics = []string{"{plant}/+/{device}"} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, "json", "{plant}/{line}/{device}")
+			client, right := r.mustStart(), r.config
+			client.Send("p/l/d", sample(0))
+			r.await("SELECT count(*)::text FROM readings", "1")
+			r.mustStop()
+			for i := range 50 {
+				client.Send("p/l/d", sample(1+i))
+			}
+			spoil(&r.config)
+			r.mustStart()
+			r.await("SELECT (count(*) >= 50)::text FROM shoal.refused_lines", "true")
+			if _, err := r.stop(); !strings.Contains(fmt.Sprint(err), "--keep-unreadable") {
+				t.Errorf("it ended with %v", err)
+			}
+			r.config = right
+			r.mustStart()
+			r.await("SELECT count(*) || ' ' || (SELECT count(*) FROM rejected_text_readings) FROM readings", "51 0")
+		})
+	}
+}
+
+func TestEveryUnreadableMessageIsKeptWhole(t *testing.T) {
+	r := newRig(t, "json", "+/+/+")
+	r.rows("SELECT shoal.limit_to_plants('broker', '{p}')::text")
+	client := r.mustStart()
+	client.Send("p/l/d", sample(0))
+	r.await("SELECT count(*)::text FROM readings", "1")
+	r.mustStop()
+	// The next run knows that its flags are right, and a node's log would take only 2,000.
+	r.mustStart()
+	binary, awkward := strings.Repeat("\x00\xff\"", 50_000), "{\"a\\\\\":\r\n\\"
+	want := []string{base64.StdEncoding.EncodeToString([]byte(binary)), awkward, `{"a": 1, "wave": [1, 2]}`}
+	for _, payload := range []string{binary, awkward, want[2]} {
+		client.Send("p/l/d", payload)
+	}
+	for i := range 2100 {
+		want = append(want, fmt.Sprint("{", i))
+		client.Send("q/l/d", want[len(want)-1])
+	}
+	r.await(keptWhole, want...)
+	r.mustStop()
+}
+
+func TestEveryLineThatANodeFindsMalformedIsKeptWhole(t *testing.T) {
+	r := newRig(t, "line", "#")
+	r.config.KeepsUnreadable = true
+	var want []string
+	for i := range 1100 {
+		want = append(want, fmt.Sprintf("readings,plant=p,line=l a=%d,s=\"x\ny\" 1710324000000000000", i))
+	}
+	batch := &bridge.Batch{Lines: []byte(strings.Join(want, "\n") + "\n")}
+	batch.Deliveries = []bridge.Delivery{{Span: bridge.Span{To: len(batch.Lines)}, PacketID: 1, IsKept: true, IsOwed: true}}
+	if saved, err := bridge.NewPoster(&r.config.Settings).Save(t.Context(), batch); err != nil || len(saved) != 1 {
+		t.Fatal(saved, err)
+	}
+	if got := r.rows(keptWhole); got != strings.Join(want, "\n") {
+		t.Errorf("%d bytes are kept, which start with %.200q", len(got), got)
+	}
+}
+
+func TestKeepingAMessageOpensNoOtherPlant(t *testing.T) {
+	r := newRig(t, "line", "#")
+	r.rows("SELECT shoal.limit_to_plants('broker', '{p}')::text")
+	p := bridge.NewPoster(&r.config.Settings)
+	if _, err := p.Save(t.Context(), &bridge.Batch{Lines: []byte("    readings,plant=q,line=l,device=d s=\"x\" 1710324000000000000\n")}); err != nil || !strings.Contains(p.WaitsFor, `"q"`) {
+		t.Errorf("it waits for %q: %v", p.WaitsFor, err)
+	}
+}
