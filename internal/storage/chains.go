@@ -163,12 +163,12 @@ func (c *changer) load(key []byte) []byte {
 }
 
 // Put replaces a row's chain, which differs from the old one at stamps from changed on.
-// It returns id in the memory of the stored key, or false if the row's table was dropped.
-func (c *changer) Put(id keyspace.RowID, chain *rows.Chain, changed topology.Stamp) (kept keyspace.RowID, ok bool) {
+// It returns false if the row's table was dropped.
+func (c *changer) Put(id keyspace.RowID, chain *rows.Chain, changed topology.Stamp) (ok bool) {
 	c.pacer.Step()
 	a := c.r.appender
 	if c.err != nil || !c.r.noteTable(id.Table) || !a.seek([]byte(id.Device)) {
-		return keyspace.RowID{}, false
+		return false
 	}
 	if chain.HasDeletion() && id.Table != keyspace.RequestTable {
 		c.r.noteFreedBytes(c.diskKey(id, a.group.Shelf), 0)
@@ -186,12 +186,10 @@ func (c *changer) Put(id keyspace.RowID, chain *rows.Chain, changed topology.Sta
 		row.Encoded = c.chain
 	}
 	c.r.store.rowCache.Changed(&a.group.Rows, &row)
-	key, encoded := c.arena.Keep(c.diskKey(id, a.group.Shelf), c.chain)
-	c.r.rows.Set(key, encoded)
+	c.r.rows.Set(c.arena.Keep(c.diskKey(id, a.group.Shelf), c.chain))
 	c.r.limitRows()
 	c.Note(c.r.store.Err())
-	names := key[keyspace.RowPrefixLength:]
-	return keyspace.RowID{Table: id.Table, Device: keys.Key(names[:len(id.Device)]), Key: names[len(id.Device):]}, true
+	return true
 }
 
 // forgetRejected deletes the span's rejected readings that arrived before the command's time. No

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"shoal/internal/system/durable/reserve"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -139,6 +140,23 @@ func (r Room) WithFullDisk(lendable int64) Room {
 
 // Lendable undoes WithFullDisk, and reports whether that was called.
 func (r Room) Lendable() (bytes int64, known bool) { return ^r.Bytes, r.Bytes < 0 }
+
+// LeastLentBytes is too little to matter to any disk.
+const LeastLentBytes = 1 << 20
+
+// LendableBytes returns the room that a node's disk has for work that takes some before it gives more back.
+func (l *NodeLoad) LendableBytes() int64 {
+	// A disk that does not say what it can lend is taken to have one part in lentShare of its data, as its reserve does.
+	const lentShare, plenty = 16, 1 << 40
+	bytes, known := l.Room.Lendable()
+	if !known {
+		bytes = min(l.DiskBytes/lentShare, reserve.MostBytes)
+	}
+	if !known && !l.DiskFull {
+		bytes += min(l.Room.Bytes, plenty)
+	}
+	return max(bytes, LeastLentBytes)
+}
 
 // IsSpent reports whether a full disk has nothing to lend.
 func (r Room) IsSpent() bool { return r == r.WithFullDisk(0) }

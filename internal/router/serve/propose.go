@@ -122,6 +122,16 @@ func (srv *Server) propose(request *protocol.WriteRequest, encoded []byte, answe
 		})
 		return
 	}
+	if change := srv.replacing(local, encoded); change != nil {
+		srv.config.Scheduler.Go(func() {
+			if refusal := srv.lendFor(local, change); refusal != nil {
+				answer(&protocol.WriteReply{Outcome: protocol.WriteRefused, Reason: refusal})
+			} else {
+				srv.proposeTo(local, request, encoded, answer)
+			}
+		})
+		return
+	}
 	srv.proposeTo(local, request, encoded, answer)
 }
 

@@ -25,6 +25,8 @@ type Shortage struct {
 	Reserve bool
 	// Spare is what is left for a large write.
 	Spare backend.Room
+	// Lendable is what is left for rows that are replaced, or 0 if that is not known.
+	Lendable int64
 	// Sensors is how many a node with full memory could still take with new replicas.
 	Sensors int64
 }
@@ -194,7 +196,7 @@ func (srv *Server) errNoDisk(r *topology.Range, kind command.Kind, nodes []topol
 
 func errDiskFull(nodes []topology.NodeID) *sqlstate.Error {
 	err := sqlstate.Errorf(pgerrcode.DiskFull, "the disks of nodes %v are full, so they take no new data", nodes)
-	err.Hint = "Free space by a shorter retention and shoal.free_expired, DROP TABLE, TRUNCATE or DELETE; or enlarge the disks, or add nodes."
+	err.Hint = "Free space by a shorter retention and shoal.free_expired, DROP TABLE, TRUNCATE or small DELETEs; or enlarge the disks, or add nodes."
 	return err
 }
 

@@ -87,6 +87,7 @@ type Server struct {
 	busy     busyMeter
 	serving  servingTable
 	staged   stagedLedger
+	loans    loans
 	lent     lentSensors
 	queues   queues.Queues
 	held     *reorder.Buffer

@@ -21,6 +21,8 @@ const (
 	// applying it takes a few milliseconds.
 	changeBytes = 128 << 10
 	rowBytes    = 64
+	// Replicas write the rows that a command replaces again, so a wave also ends at replacedBytes of those.
+	replacedBytes = 4 << 20
 )
 
 // compareMutations orders rows by device, table and key.
@@ -38,15 +40,15 @@ func mutationBytes(m *backend.Mutation) int {
 // what else a range has to apply never waits behind more than that.
 func waves(rows []backend.Mutation) iter.Seq[[]backend.Mutation] {
 	return func(yield func([]backend.Mutation) bool) {
-		for start, size, i := 0, 0, 0; i < len(rows); i++ {
-			size += mutationBytes(&rows[i])
-			if size < changeBytes && i+1 < len(rows) {
+		for start, size, replaced, i := 0, 0, 0, 0; i < len(rows); i++ {
+			size, replaced = size+mutationBytes(&rows[i]), replaced+rows[i].StoredExcess
+			if size < changeBytes && replaced < replacedBytes && i+1 < len(rows) {
 				continue
 			}
 			if !yield(rows[start : i+1]) {
 				return
 			}
-			start, size = i+1, 0
+			start, size, replaced = i+1, 0, 0
 		}
 	}
 }

@@ -25,8 +25,11 @@ type room struct {
 
 func (n *Node) ownShortage() serve.Shortage {
 	full := n.config.reserve.Full()
-	return serve.Shortage{Memory: n.config.memory.Pressure() == memory.Full, Disk: full, Reserve: full && n.config.reserve.Lendable() == 0}
+	return serve.Shortage{Memory: n.config.memory.Pressure() == memory.Full, Disk: full, Reserve: full && n.lendable() == 0}
 }
+
+// lendable is what a full disk can lend, once the rows that are only in memory have been saved.
+func (n *Node) lendable() int64 { return max(n.config.reserve.Lendable()-n.store.OwedBytes(), 0) }
 
 func (n *Node) newRoom() *room {
 	r := &room{node: n}
@@ -38,7 +41,7 @@ func (r *room) of(id topology.NodeID) serve.Shortage {
 	lacks := (*r.gossiped.Load())[id]
 	if told := lacks; id == r.node.ID() {
 		lacks = r.node.ownShortage()
-		lacks.Spare, lacks.Sensors = told.Spare, told.Sensors
+		lacks.Spare, lacks.Sensors, lacks.Lendable = told.Spare, told.Sensors, told.Lendable
 	}
 	return lacks
 }
@@ -61,6 +64,9 @@ func (r *room) run(ctx context.Context) {
 				}
 				if member.Replicas > 0 && !member.DiskFull {
 					lacks.Spare = member.Room
+				}
+				if member.Replicas > 0 && (member.Room.Measured || member.DiskFull) {
+					lacks.Lendable = member.LendableBytes()
 				}
 			}
 			if lacks != (serve.Shortage{}) {

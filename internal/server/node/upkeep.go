@@ -54,7 +54,7 @@ func (n *Node) load(farthest time.Duration) backend.NodeLoad {
 		load.Room.Sensors = sensorRoom(n.config.memory.Usage())
 	}
 	if lacks.Disk {
-		load.Room = load.Room.WithFullDisk(n.config.reserve.Lendable())
+		load.Room = load.Room.WithFullDisk(n.lendable())
 	}
 	return load
 }

@@ -24,3 +24,9 @@ func (a *Arena) Keep(key, chain []byte) (string, []byte) {
 	kept := a.slab[start:len(a.slab):len(a.slab)]
 	return unsafe.String(unsafe.SliceData(kept), len(key)), kept[len(key):]
 }
+
+// KeepText returns a lasting copy.
+func (a *Arena) KeepText(text string) string {
+	kept, _ := a.Keep([]byte(text), nil)
+	return kept
+}

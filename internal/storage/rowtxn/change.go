@@ -9,6 +9,7 @@ import (
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 	"shoal/internal/values/wire"
@@ -136,6 +137,8 @@ func (c *changer) prepare() command.Result {
 	if result.Status != command.Done {
 		return result
 	}
+	// The index outlasts the command and the unsaved rows, and must hold on to neither.
+	var names rows.Arena
 	for i := range c.Mutations {
 		m, chain := &c.Mutations[i], c.checked(chains, i)
 		if chain.Locked {
@@ -145,8 +148,8 @@ func (c *changer) prepare() command.Result {
 		if m.Logged {
 			c.logIntent(idOf(m), chain)
 		}
-		if kept, ok := c.Put(idOf(m), chain, c.Stamp); ok {
-			c.Intents.Add(c.Request.ID, kept)
+		if c.Put(idOf(m), chain, c.Stamp) {
+			c.Intents.Add(c.Request.ID, keyspace.RowID{Table: m.Table, Device: keys.Key(names.KeepText(string(m.Device))), Key: names.KeepText(m.RowKey)})
 		}
 	}
 	return result

@@ -29,8 +29,8 @@ type Rows interface {
 	// Get returns a row's newest chain.
 	Get(id keyspace.RowID) rows.Chain
 	// Put replaces a row's chain, which differs from the old one at stamps from changed on.
-	// It returns id in the memory of the stored key, or false if the row's table was dropped.
-	Put(id keyspace.RowID, chain *rows.Chain, changed topology.Stamp) (kept keyspace.RowID, ok bool)
+	// It returns false if the row's table was dropped.
+	Put(id keyspace.RowID, chain *rows.Chain, changed topology.Stamp) (ok bool)
 	// WillLog comes before the Put of an entry or a notice in a table's log.
 	WillLog(table catalog.TableID, device keys.Key, stamp topology.Stamp)
 	// Shelf returns where a device's rows lie, if the range has the device.

@@ -200,8 +200,7 @@ func (j *rejecter) putRow(row arrivingRow, chain *rows.Chain, encoded []byte) bo
 		j.logEntry(j.idOf(row), j.Stamp, changelog.Entry{Old: chain.At(j.Stamp), New: encoded}, true)
 	}
 	chain.Add(rows.Version{Stamp: j.Stamp, Row: encoded})
-	_, ok := j.Put(j.idOf(row), chain, j.Stamp)
-	return ok
+	return j.Put(j.idOf(row), chain, j.Stamp)
 }
 
 func (j *rejecter) addSingle(row arrivingRow) {

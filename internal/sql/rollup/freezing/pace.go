@@ -6,7 +6,6 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/gossip"
-	"shoal/internal/system/durable/reserve"
 )
 
 // Frozen parts take room at once, and their readings give it back only later. So freezing keeps no further ahead than the disks can bear.
@@ -16,10 +15,6 @@ const (
 	freeingTime = 3 * time.Minute
 	// stateBytes is about what a state takes meanwhile: in the log, in a range's save and in a segment.
 	stateBytes = 24
-	// A disk that does not say what it can lend is taken to have one part in lentShare of its data, as its reserve does.
-	lentShare = 16
-	// leastLentBytes is too little to matter to any disk.
-	leastLentBytes = 1 << 20
 )
 
 // bearableStates returns how many may be frozen within freeingTime.
@@ -27,30 +22,18 @@ func bearableStates(members []gossip.Member) int {
 	var states []int
 	for _, m := range members {
 		if m.IsUp() && m.Replicas > 0 && m.Room.Measured {
-			states = append(states, int(max(lendableBytes(&m.NodeLoad), leastLentBytes)/stateBytes))
+			states = append(states, int(m.LendableBytes()/stateBytes))
 		}
 	}
 	slices.Sort(states)
 	switch {
 	case len(states) == 0:
-		return leastLentBytes / stateBytes
+		return backend.LeastLentBytes / stateBytes
 	case len(states) < backend.WantedVoters:
 		return states[0]
 	}
 	// One node is no range's majority, and each takes only its share of the parts.
 	return states[1] * (len(states) / backend.WantedVoters)
-}
-
-func lendableBytes(load *backend.NodeLoad) int64 {
-	const plenty = 1 << 40
-	if bytes, known := load.Room.Lendable(); known {
-		return bytes
-	}
-	bytes := min(load.DiskBytes/lentShare, reserve.MostBytes)
-	if !load.DiskFull {
-		bytes += min(load.Room.Bytes, plenty)
-	}
-	return bytes
 }
 
 // unfreed counts the states that were frozen within freeingTime. Its times are wait.Uptime's.
