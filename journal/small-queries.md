@@ -73,3 +73,4 @@ A query that another node serves costs about 40 µs more, by an estimate from on
 
 Five runs in a row, of two restarted nodes on one core that were offered up to 1.7 times what they could answer, had thousands of counts that were one too low. All the examples were prepared queries with `now()`.
 The program from before these changes had them too, and eight later runs had none. A step of the wall clock [gives the same counts](independent-check-0.6.0.md#counts-that-were-one-too-low), and pauses do not.
+A later attempt on 0.6.0 (K825) judged `now()` itself. Two nodes on one core were restarted six times, under 400 sessions of prepared queries. In 53,905 queries it lay between the sending and the reply, to the microsecond. So it was not reproduced.
