@@ -2,8 +2,11 @@ package storage
 
 import (
 	"fmt"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
+	"weak"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -44,4 +47,44 @@ func TestASmallCommandOverLargeRowsHoldsFewOfThem(t *testing.T) {
 		t.Errorf("before their deletion there are %d rows; error %v", len(found), err)
 	}
 	expectRows(t, r, 5, nil)
+}
+
+// largeRows returns a range with some saved rows of a mebibyte, and the mutations that delete them.
+func largeRows(t *testing.T, count int) (*Range, []backend.Mutation) {
+	r, deletions := newWhole(t, vfs.NewMem()), []backend.Mutation(nil)
+	for i := range count {
+		m := backend.Mutation{Table: ordersTable, Device: deviceA, RowKey: fmt.Sprintf("%02d", i), New: []types.Value{types.NewText(strings.Repeat("x", 1<<20))}}
+		expect(t, r, 1, change(command.Commit, request(byte(1+i), deviceA), m), command.Done)
+		m.Old, m.Seen, m.New = []types.Value{}, 1, nil
+		deletions = append(deletions, m)
+	}
+	check(t, save(r))
+	return r, deletions
+}
+
+func TestIntentsHoldOnToNoSavedRow(t *testing.T) {
+	r, deletions := largeRows(t, 4)
+	prepare := change(command.Prepare, request(100, deviceA), deletions...)
+	expect(t, r, 2, prepare, command.Done)
+	var unsaved []weak.Pointer[byte]
+	layers := r.rows.Layers()
+	check(t, layers[len(layers)-1].Each(func(_ string, chain []byte) error {
+		unsaved = append(unsaved, weak.Make(&chain[0]))
+		return nil
+	}))
+	check(t, save(r))
+	runtime.GC()
+	held := slices.DeleteFunc(slices.Clone(unsaved), func(chain weak.Pointer[byte]) bool { return chain.Value() == nil })
+	if locked := r.intents.First(prepare.Request.ID, 0); len(unsaved) != len(locked) || len(held) > 0 {
+		t.Errorf("%d intents keep %d of %d chains in memory", len(locked), len(held), len(unsaved))
+	}
+}
+
+func TestAChangeWeighsWhatItReplaces(t *testing.T) {
+	r, deletions := largeRows(t, 3)
+	deletions[1].Logged = true
+	deletions[2].Old, deletions[2].New = nil, rowOf(1)
+	if bytes, err := r.ReplacedBytes(deletions); err != nil || bytes>>20 != 3 {
+		t.Errorf("a deletion, a logged one and an insertion weigh %d bytes; error %v", bytes, err)
+	}
 }

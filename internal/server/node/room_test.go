@@ -55,6 +55,30 @@ func TestFullDisksRefuseNewDataAndNothingElse(t *testing.T) {
 	s.await(s.admin, fmt.Sprint(saved), "SELECT count(*) FROM readings")
 }
 
+func TestFullDisksRefuseADeletionThatWouldUseUpTheirReserve(t *testing.T) {
+	tier.NoRace(t)
+	s := startSessions(t, 1)
+	s.must(s.admin, "CREATE TABLE curves (id int PRIMARY KEY, curve text)")
+	s.Await(0, "", "INSERT INTO curves SELECT g, repeat('x', 100000) FROM generate_series(1, 200) g ON CONFLICT DO NOTHING")
+	s.SetFreeDisk(0, 1)
+	s.Eventually(func(ctx context.Context) error {
+		// This changes no value, and shows when the node has measured its disk.
+		if _, err := s.admin.Exec(ctx, "UPDATE curves SET curve = curve"); err == nil || !strings.Contains(err.Error(), "old versions") {
+			return fmt.Errorf("an update of 20 MB gave %w", err)
+		}
+		return nil
+	})
+	s.Eventually(func(ctx context.Context) error {
+		if _, err := s.admin.Exec(ctx, "DELETE FROM curves"); client.Code(err) != pgerrcode.DiskFull {
+			return fmt.Errorf("a deletion of 20 MB gave %w", err)
+		}
+		return nil
+	})
+	s.Await(0, "", "DELETE FROM curves WHERE id = 1")
+	s.Await(0, "199", "SELECT count(*) FROM curves")
+	s.Await(0, "", "DROP TABLE IF EXISTS curves")
+}
+
 func TestALargeRequestNeedsRoomForAllOfIt(t *testing.T) {
 	tier.NoRace(t)
 	s := startSessions(t, 1)
