@@ -7,6 +7,10 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A join showed rows from after its snapshot](a-join-showed-rows-from-after-its-snapshot.md)
 - [An outlier shifted a bucket's sum, mean and deviation](an-outlier-shifted-a-buckets-mean.md)
 - [A slow scan hid a step of the clocks from a guessed `now()`](a-slow-scan-hid-a-step-of-the-clocks.md)
+- [Two recipes of the manual gave wrong availability](two-recipes-gave-wrong-availability.md)
+- [A DELETE on full disks stopped the cluster](a-delete-on-full-disks-stopped-the-cluster.md)
+- [A DELETE of wide rows took the replicas past their memory](a-delete-of-wide-rows-took-replicas-past-their-memory.md)
+- [Freezing took each leader past its memory, or never ended](freezing-took-each-leader-past-its-memory.md)
 
 ## Requests, locks and feeds
 

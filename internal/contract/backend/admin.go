@@ -117,6 +117,8 @@ type NodeLoad struct {
 	Room                 Room
 	// Awaits is empty unless a range or the clock is stopped because this node cannot prove its disk current.
 	Awaits Awaited
+	// Stalled says which of its background jobs keeps failing, and why. It needs version.V8.
+	Stalled string
 }
 
 // HubSizes is what a node thinks its zone needs. A server sets Shares, to the number that its memory calls for.

@@ -73,7 +73,7 @@ func CheckReplicated(up, keepers []topology.NodeID, ranges []RangeVotes) error {
 // IsUp reports whether the node answers, and so whether its load is current.
 func (n *NodeStatus) IsUp() bool { return n.State == NodeLive || n.State == NodeDraining && !n.Silent }
 
-// Problem says why a node that is up waits or refuses some writes, or that a draining one is not up, or is empty.
+// Problem says why a node that is up waits, refuses some writes or has a job that keeps failing, or that a draining one is not up, or is empty.
 func (n *NodeStatus) Problem() string {
 	if n.State == NodeDraining && n.Silent {
 		return "does not answer"
@@ -87,6 +87,9 @@ func (n *NodeStatus) Problem() string {
 	}
 	if n.IsUp() && n.DiskFull {
 		problems = append(problems, "disk full")
+	}
+	if n.IsUp() && n.Stalled != "" {
+		problems = append(problems, n.Stalled)
 	}
 	return strings.Join(problems, ", ")
 }

@@ -17,7 +17,7 @@ type exact struct {
 	replicas                           int32
 	relays, hubs, shares, nthShare, of int16
 	hub, slow, memoryFull, diskFull    bool
-	reserveSpent                       bool
+	reserveSpent, stalled              bool
 	awaits                             backend.Awaited
 }
 
@@ -32,7 +32,7 @@ func gistOf(load *backend.NodeLoad) gist {
 		exact{
 			int32(load.Replicas), int16(load.HubSizes.Relays), int16(load.HubSizes.Hubs), int16(load.HubSizes.Shares),
 			int16(load.Standing.Nth), int16(load.Standing.Of), load.Hub, load.Slow, load.MemoryFull, load.DiskFull,
-			load.Room.IsSpent(), load.Awaits,
+			load.Room.IsSpent(), load.Stalled != "", load.Awaits,
 		},
 		float32(load.WorkMillisPerSecond), float32(load.Weight), float32(load.RoutingMillisPerSecond),
 		float32(load.MachineBusy), float32(load.Fill), float32(load.MachineStolen),

@@ -17,11 +17,13 @@ type report struct {
 	beatAt   time.Duration
 }
 
-// An entry ends with nothing, a load, or a load and the nodes that are awaited. No node has those before cluster version 7.
+// An entry ends with nothing, a load, or a load and the nodes that are awaited. No node has those before cluster version 7,
+// nor before version 8 a stalled job, which follows them.
 const (
 	noLoad byte = iota
 	plainLoad
 	waitingLoad
+	stalledLoad
 )
 
 // message holds the nodes that the sender has just heard and whether it wants their answers, its own entry, the news, and some other entries in turn.
@@ -70,14 +72,19 @@ func (t *table) appendEntry(dst []byte, now time.Duration, id topology.NodeID, w
 	}
 	e.told = gistOf(&e.load)
 	form := plainLoad
-	if e.load.Awaits != (backend.Awaited{}) {
+	if e.load.Stalled != "" {
+		form = stalledLoad
+	} else if e.load.Awaits != (backend.Awaited{}) {
 		form = waitingLoad
 	}
 	dst = appendLoad(wire.AppendInt(append(dst, form), (now-e.beatAt).Milliseconds()), e.load)
-	if form == waitingLoad {
+	if form >= waitingLoad {
 		for _, node := range e.load.Awaits {
 			dst = wire.AppendUint(dst, node)
 		}
+	}
+	if form == stalledLoad {
+		dst = wire.AppendBytes(dst, e.load.Stalled)
 	}
 	return dst
 }
@@ -98,8 +105,11 @@ func (t *table) receive(now time.Duration, from topology.NodeID, message []byte)
 		if form := in.Byte(); form != noLoad {
 			heard.beatAt = now - time.Duration(in.Int())*time.Millisecond
 			heard.load = readLoad(&in)
-			for i := 0; form == waitingLoad && i < len(heard.load.Awaits); i++ {
+			for i := 0; form >= waitingLoad && i < len(heard.load.Awaits); i++ {
 				heard.load.Awaits[i] = topology.NodeID(in.Uint())
+			}
+			if form == stalledLoad {
+				heard.load.Stalled = in.Text()
 			}
 		}
 		if returning {

@@ -59,6 +59,14 @@ type Registered struct {
 	job Job
 	// trying is when the first round since the last that passed began, or nil if none has.
 	trying atomic.Pointer[time.Time]
+	// failing is nil unless the last round failed.
+	failing atomic.Pointer[failures]
+}
+
+// failures is a run of rounds that have failed.
+type failures struct {
+	since time.Time
+	last  error
 }
 
 // Register adds a job. It must come before Run.
@@ -90,8 +98,10 @@ func (r *Runner) repeat(ctx context.Context, j *Registered) {
 		if err == nil {
 			pause = j.job.Every
 			j.trying.Store(nil)
+			j.failing.Store(nil)
 		} else if ctx.Err() == nil {
 			pause = cmp.Or(j.job.Retry, j.job.Every)
+			j.failing.Store(&failures{cmp.Or(j.failing.Load(), &failures{since: time.Now()}).since, err})
 			r.Log.Log(ctx, j.job.Level, j.job.Failure, "error", err)
 		}
 	}
@@ -103,4 +113,18 @@ func (j *Registered) Delay() time.Duration {
 		return time.Since(*since)
 	}
 	return 0
+}
+
+// stalledAfter outlasts an election, a restart and a burst of load.
+const stalledAfter = time.Minute
+
+// Stalled describes the job that has been failing for longest, if that is long. Otherwise it is empty.
+func (r *Runner) Stalled() (description string) {
+	earliest := time.Now().Add(-stalledAfter)
+	for _, j := range r.jobs {
+		if failing := j.failing.Load(); failing != nil && failing.since.Before(earliest) {
+			earliest, description = failing.since, j.job.Failure+": "+failing.last.Error()
+		}
+	}
+	return description
 }

@@ -97,3 +97,27 @@ func TestAWaitingJobDelaysNoOtherAndStoppingAwaitsIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAJobThatKeepsFailingIsNamedUntilItPasses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mended atomic.Bool
+		r := &upkeep.Runner{Log: slog.New(slog.DiscardHandler)}
+		r.Register(upkeep.Job{Every: time.Second, Failure: "it is put off", Round: func(context.Context) error {
+			if mended.Load() {
+				return nil
+			}
+			return errors.New("no room")
+		}})
+		defer start(t, r)()
+		for _, step := range []struct {
+			mended bool
+			after  time.Duration
+			want   string
+		}{{false, 50 * time.Second, ""}, {false, 20 * time.Second, "it is put off: no room"}, {true, 2 * time.Second, ""}, {false, 50 * time.Second, ""}} {
+			mended.Store(step.mended)
+			if time.Sleep(step.after); r.Stalled() != step.want {
+				t.Errorf("%+v: got %q", step, r.Stalled())
+			}
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -11,13 +12,15 @@ import (
 	"shoal/internal/control/upkeep"
 	"shoal/internal/sql/commit"
 	"shoal/internal/sql/rollup/freezing"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/version"
 )
 
 // registerJobs lists the node's background jobs.
 func (n *Node) registerJobs() *upkeep.Runner {
 	rollups := freezing.Config{
 		Node: n.ID(), Host: n.host, Router: n.router, Meta: n.meta, Members: n.gossip.Members, CPU: n.config.scheduler, Log: n.log,
-		IsElected: n.leadsMeta, Freed: n.expirer.Freed,
+		IsElected: n.leadsMeta, Freed: n.expirer.Freed, Memory: &memory.Owner{Budget: n.config.memory},
 	}
 	deleted := &sweep.Deleted{Node: n.ID(), Host: n.host, Router: n.router, CPU: n.config.scheduler, Kept: n.keptSnapshots}
 	dropped := &sweep.Dropped{Node: n.ID(), Host: n.host, Router: n.router, Meta: n.meta, Kept: n.keptSnapshots}
@@ -46,6 +49,14 @@ func (n *Node) registerJobs() *upkeep.Runner {
 		return freeze.Delay().Truncate(time.Second).Seconds()
 	})
 	return jobs
+}
+
+// stalledJob is cut short, since gossip carries it.
+func (n *Node) stalledJob(jobs *upkeep.Runner) string {
+	if n.meta.Catalog().ClusterVersion < version.V8 {
+		return ""
+	}
+	return fmt.Sprintf("%.300s", jobs.Stalled())
 }
 
 func (n *Node) newExpirer() *retention.Expirer {

@@ -27,14 +27,17 @@ const (
 func (n *Node) startUpkeep(isNew bool, role *roleKeeper) {
 	n.background(context.Background(), n.meta.Run, n.followView, role.run, n.listRanges)
 	var farthest, measureAt time.Duration
+	jobs := n.registerJobs()
 	load := func() backend.NodeLoad {
 		if now := wait.Uptime(); now >= measureAt {
 			farthest, measureAt = n.transport.Farthest(), now+min(now, distanceInterval)
 		}
-		return role.addTo(n.load(farthest))
+		load := role.addTo(n.load(farthest))
+		load.Stalled = n.stalledJob(jobs)
+		return load
 	}
 	// A node that has failed goes quiet, so that the others take over its work.
-	n.background(n.healthy, n.balancer.Run, n.segments.Run, n.registerJobs().Run, n.warmRows, n.watchCertificate, n.awaitRebuilt, func(ctx context.Context) { n.gossip.Run(ctx, load) })
+	n.background(n.healthy, n.balancer.Run, n.segments.Run, jobs.Run, n.warmRows, n.watchCertificate, n.awaitRebuilt, func(ctx context.Context) { n.gossip.Run(ctx, load) })
 	n.background(n.healthy, func(ctx context.Context) {
 		if err := n.introduce(ctx, isNew); err != nil {
 			n.fail(err)

@@ -17,6 +17,7 @@ import (
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/timeline"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/types"
@@ -35,6 +36,8 @@ type Freezer struct {
 	Reader backend.Reader
 	Writer backend.Writer
 	Schema backend.Schema
+	// Memory pays for the states that are held. It may be nil.
+	Memory *memory.Owner
 	// MostStates, if set, makes steps smaller than stepStates.
 	MostStates int
 	// IsUrgent, if set, reports whether a table's readings cannot wait for the end of their bucket.
@@ -89,10 +92,10 @@ type step struct {
 	stored int
 	// givenUp is the time below which the roll-up's own retention had freed its parts, at the last snapshot.
 	givenUp int64
-	// mends and deleted are set in a Mend. counted then has the stored states of the current devices.
-	mends   bool
-	deleted Deletions
-	counted map[partID]float64
+	// mends and deleted are set in a Mend. standings then has those of the current piece.
+	mends     bool
+	deleted   Deletions
+	standings map[partID]standing
 }
 
 func (s *step) run(c *catalog.Catalog, view *catalog.View) (taken bool, err error) {

@@ -7,6 +7,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/timeline"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
 )
@@ -20,23 +21,39 @@ type column struct {
 	states []types.Value
 }
 
-// appendState appends the readings that stand for one state of a sensor's parts. A part's time is its first instant.
-func (s *step) appendState(dst []backend.Reading, name string, parts [][]types.Value, position int, from int64) ([]backend.Reading, error) {
+// states is what stands for a piece's parts.
+type states struct {
+	// fixed has all readings but those of periods, of which a part can have millions. summaries has the columns with those.
+	fixed     []backend.Reading
+	summaries []column
+	held      memory.Reservation
+}
+
+// addState adds one state of a sensor's parts. A part's time is its first instant.
+func (s *step) addState(found *states, name string, parts [][]types.Value, position int, from int64) (err error) {
 	c := column{Reading: backend.Reading{Table: s.rollup.Frozen.ID, Device: deviceOf(parts[0]), Sensor: parts[0][catalog.SensorColumn].Text()}, name: name}
 	for _, part := range parts {
 		if state := part[position]; !state.IsNull() {
 			c.times, c.states = append(c.times, max(from, part[catalog.TimeColumn].Int())), append(c.states, state)
 		}
 	}
-	if summary := timeline.NewParted(s.rollup.States[slices.Index(s.rollup.Names, name)].Result.Type); summary != nil {
-		return c.appendSummaries(dst, summary)
+	if summary := s.newSummary(name); summary != nil {
+		if found.fixed, err = c.appendFields(found.fixed, summary); summary.HasPeriods() {
+			found.summaries = append(found.summaries, c)
+		}
+		return err
 	}
 	r := c.named(name)
 	for i, state := range c.states {
 		r.Time = c.times[i]
-		dst = appendFrozen(dst, r, state)
+		found.fixed = appendFrozen(found.fixed, r, state)
 	}
-	return dst, nil
+	return nil
+}
+
+// newSummary returns nil for a state that is no summary.
+func (s *step) newSummary(name string) *timeline.Parted {
+	return timeline.NewParted(s.rollup.States[slices.Index(s.rollup.Names, name)].Result.Type)
 }
 
 func (c *column) named(state string) backend.Reading {
@@ -45,36 +62,55 @@ func (c *column) named(state string) backend.Reading {
 	return r
 }
 
-// appendSummaries keeps the readings of each field, and of each word of the periods, together.
-func (c *column) appendSummaries(dst []backend.Reading, summary *timeline.Parted) ([]backend.Reading, error) {
+// appendFields keeps the readings of each field together.
+func (c *column) appendFields(dst []backend.Reading, summary *timeline.Parted) ([]backend.Reading, error) {
 	names := plan.Map(plan.FieldStates(c.name, summary.Fields()), c.named)
-	fields := len(names)
-	series, words := make([][]backend.Reading, fields), []float64(nil)
+	series := make([][]backend.Reading, len(names))
 	for i, state := range c.states {
 		if err := summary.Decode(state.Text()); err != nil {
 			return nil, err
 		}
-		for field, r := range names[:fields] {
+		for field, r := range names {
 			r.Time = c.times[i]
 			series[field] = appendFrozen(series[field], r, summary.Get(field))
 		}
-		if !summary.HasPeriods() {
-			continue
+	}
+	return append(dst, slices.Concat(series...)...), nil
+}
+
+// eachRunOfPeriods hands on the readings of the periods, about chunkStates at a time and with those of each word together.
+func (c *column) eachRunOfPeriods(summary *timeline.Parted, take func(words [][]backend.Reading) error) error {
+	var (
+		names  []backend.Reading
+		series [][]backend.Reading
+		words  []float64
+		count  int
+	)
+	for _, state := range c.states {
+		if err := summary.Decode(state.Text()); err != nil {
+			return err
 		}
 		_, numbers := summary.States()
 		for period := range summary.Periods() {
 			words = plan.AppendPeriodWords(words[:0], period.State, numbers)
 			for word, value := range words {
-				if fields+word == len(names) {
+				if word == len(names) {
 					names, series = append(names, c.named(plan.PeriodState(c.name, word))), append(series, nil)
 				}
-				r := names[fields+word]
+				r := names[word]
 				r.Time, r.Value = period.Start, value
-				series[fields+word] = append(series[fields+word], r)
+				series[word] = append(series[word], r)
 			}
+			if count += len(words); count < chunkStates {
+				continue
+			}
+			if err := take(series); err != nil {
+				return err
+			}
+			series, count = make([][]backend.Reading, len(names)), 0
 		}
 	}
-	return append(dst, slices.Concat(series...)...), nil
+	return take(series)
 }
 
 // appendFrozen appends the readings that stand for a state, given its own without a value.

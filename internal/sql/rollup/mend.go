@@ -3,6 +3,7 @@ package rollup
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -122,29 +123,61 @@ type partID struct {
 	time   int64
 }
 
-// findCounted notes the stored states of some devices.
-func (s *step) findCounted(devices plan.Expr) error {
-	rows, err := s.query(s.newPartsQuery().readings(s.Before, s.Next, devices))
-	s.counted = map[partID]float64{}
-	for _, row := range rows {
-		s.counted[partID{deviceOf(row), row[catalog.SensorColumn].Text(), row[catalog.TimeColumn].Int()}] = row[catalog.ValueColumn].Float()
+// findStored returns what the frozen table has in the places of some states. They must be in order of device.
+func (s *step) findStored(states []backend.Reading) (map[partID]float64, error) {
+	stored := map[partID]float64{}
+	if len(states) == 0 {
+		return stored, nil
+	}
+	names, from, to := map[string]plan.Expr{}, states[0].Time, states[0].Time
+	for _, r := range states {
+		if from, to = min(from, r.Time), max(to, r.Time); names[r.Sensor] == nil {
+			names[r.Sensor] = plan.Const{Value: types.NewText(r.Sensor), Type: types.Text}
+		}
+	}
+	q := s.newPartsQuery()
+	named := &plan.In{Arg: q.scan.Columns[catalog.SensorColumn], List: slices.Collect(maps.Values(names))}
+	devices := q.between(namesOf(states[0].Device), namesOf(states[len(states)-1].Device), catalog.DeviceColumn)
+	return stored, s.stream(q.readings(from, to+1, devices, named), nil, func(rows [][]types.Value) error {
+		for _, row := range rows {
+			stored[partID{deviceOf(row), row[catalog.SensorColumn].Text(), row[catalog.TimeColumn].Int()}] = row[catalog.ValueColumn].Float()
+		}
+		return nil
+	})
+}
+
+// standing is how a part's count of readings compares with the stored one.
+type standing uint8
+
+const (
+	lesser standing = iota
+	equal
+	fuller
+)
+
+// compareCounts notes the standing of the parts whose counts are among some states.
+func (s *step) compareCounts(states []backend.Reading) error {
+	counts := slices.DeleteFunc(slices.Clone(states), func(r backend.Reading) bool { return !strings.HasPrefix(r.Sensor, plan.CountState) })
+	stored, err := s.findStored(counts)
+	s.standings = map[partID]standing{}
+	for _, r := range counts {
+		if count := stored[partID{r.Device, r.Sensor, r.Time}]; r.Value > count || plan.IsFailedState(r.Value) {
+			s.standings[s.partOf(r)] = fuller
+		} else if r.Value == count {
+			s.standings[s.partOf(r)] = equal
+		}
 	}
 	return err
 }
 
 // uncounted keeps the states of those parts that have more readings than the stored ones, and those that an equal part lacks.
-func (s *step) uncounted(states []backend.Reading) []backend.Reading {
-	fuller, equal := map[partID]bool{}, map[partID]bool{}
-	for _, r := range states {
-		if strings.HasPrefix(r.Sensor, plan.CountState) {
-			stored := s.counted[partID{r.Device, r.Sensor, r.Time}]
-			fuller[s.partOf(r)], equal[s.partOf(r)] = r.Value > stored || plan.IsFailedState(r.Value), r.Value == stored
-		}
-	}
+func (s *step) uncounted(states []backend.Reading) ([]backend.Reading, error) {
+	stored, err := s.findStored(states)
 	return slices.DeleteFunc(states, func(r backend.Reading) bool {
-		_, isStored := s.counted[partID{r.Device, r.Sensor, r.Time}]
-		return !fuller[s.partOf(r)] && (isStored || !equal[s.partOf(r)])
-	})
+		_, isStored := stored[partID{r.Device, r.Sensor, r.Time}]
+		standing := s.standings[s.partOf(r)]
+		return standing == lesser || standing == equal && isStored
+	}), err
 }
 
 // undeleted keeps the states that no DELETE has taken, nor their parts' counts. They must be in order of device.

@@ -1,23 +1,33 @@
 package rollup
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"unsafe"
 
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/sql/exec"
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
 
-// chunkStates is about how many states are read and stored at a time. A device's are never parted.
+// chunkStates is about how many states are read and stored at a time.
 const chunkStates = 50_000
 
 func deviceOf(row []types.Value) keys.Key {
 	return keys.Device(row[catalog.PlantColumn].Text(), row[catalog.LineColumn].Text(), row[catalog.DeviceColumn].Text())
+}
+
+func namesOf(device keys.Key) []types.Value {
+	plant, line, name := device.Names()
+	return []types.Value{types.NewText(plant), types.NewText(line), types.NewText(name)}
 }
 
 // storeAll goes through the lines, about so many sensors at a time. Its lists have no end in time, so that they need only each sensor's newest reading.
@@ -48,71 +58,124 @@ func (s *step) storeAll(chunk int) error {
 
 // storeDevices takes all the sensors of some neighbouring devices.
 func (s *step) storeDevices(sensors [][]types.Value) error {
-	q, first, last := s.newQuery(), sensors[0], sensors[len(sensors)-1]
-	where := plan.Conjoin(q.named(first[:catalog.DeviceColumn]),
-		q.compare(catalog.DeviceColumn, plan.GreaterOrEqual, first[catalog.DeviceColumn]), q.compare(catalog.DeviceColumn, plan.LessOrEqual, last[catalog.DeviceColumn]))
-	if s.mends {
-		if err := s.findCounted(where); err != nil {
-			return err
-		}
-	}
-	states, err := s.appendStates(nil, where, s.Before, s.Next, s.rollup.Names)
-	if isDueToValues(err) || sqlstate.Is(err, sqlstate.PastLimit) {
-		err = nil
-		for i := 0; i < len(sensors) && err == nil; i++ {
-			if states, err = s.appendSingly(states[:0], sensors[i], s.Before, s.Next, s.rollup.Names); err == nil {
-				err = s.store(states)
-			}
-		}
-	} else if err == nil {
-		err = s.store(states)
-	}
+	err := s.storePiece(piece{sensors, s.Before, s.Next})
 	if err == nil {
-		s.below = deviceOf(last).Next()
+		s.below = deviceOf(sensors[len(sensors)-1]).Next()
 	}
 	return err
 }
 
-func isDueToValues(err error) bool {
-	return err != nil && pgerrcode.IsDataException(sqlstate.From(err).Code)
+// piece is the parts of some sensors from one time up to another. It has whole devices, or neighbouring sensors of one.
+type piece struct {
+	sensors   [][]types.Value
+	from, end int64
 }
 
-// appendSingly finds the states of one sensor that raise an error, and marks those as failed. A query of them
-// has failed while they were live too. Nobody can delete their readings any more, and they must not hold up all others.
-func (s *step) appendSingly(dst []backend.Reading, sensor []types.Value, from, end int64, names []string) ([]backend.Reading, error) {
-	states, err := s.appendStates(dst, s.newQuery().named(sensor), from, end, names)
-	if !isDueToValues(err) {
-		return states, err
+func (p piece) where(q *query) plan.Expr {
+	first, last := p.sensors[0], p.sensors[len(p.sensors)-1]
+	varying := catalog.DeviceColumn
+	if first[varying] == last[varying] {
+		varying = catalog.SensorColumn
 	}
-	middle := s.grid.AppendStarts(&s.env, nil, []int64{from/2 + end/2})[0]
-	switch middle = max(middle, s.grid.End(&s.env, from)); {
-	case middle < end:
-		if dst, err = s.appendSingly(dst, sensor, from, middle, names); err != nil {
-			return nil, err
-		}
-		return s.appendSingly(dst, sensor, middle, end, names)
-	case len(names) > 1:
-		if dst, err = s.appendSingly(dst, sensor, from, end, names[:1]); err != nil {
-			return nil, err
-		}
-		return s.appendSingly(dst, sensor, from, end, names[1:])
-	}
-	return append(dst, backend.Reading{
-		Table: s.rollup.Frozen.ID, Device: deviceOf(sensor), Sensor: names[0] + sensor[catalog.SensorColumn].Text(), Time: from, Value: plan.FailedState(),
-	}), nil
+	return q.between(first, last, varying)
 }
 
-// appendStates appends, as readings of the frozen table, some states of the parts from one time up to another.
-func (s *step) appendStates(dst []backend.Reading, where plan.Expr, from, end int64, names []string) ([]backend.Reading, error) {
+// halves cuts a piece between devices, or else between sensors, or else between buckets. One part cannot be cut.
+func (s *step) halves(p piece) (lower, upper piece, ok bool) {
+	lower, upper = p, p
+	if len(p.sensors) == 1 {
+		middle := max(s.grid.AppendStarts(&s.env, nil, []int64{p.from/2 + p.end/2})[0], s.grid.End(&s.env, p.from))
+		lower.end, upper.from = middle, middle
+		return lower, upper, middle < p.end
+	}
+	middle := len(p.sensors) / 2
+	device := p.sensors[middle][catalog.DeviceColumn]
+	isOfDevice := func(sensor []types.Value) bool { return sensor[catalog.DeviceColumn] == device }
+	if start := slices.IndexFunc(p.sensors, isOfDevice); start > 0 {
+		middle = start
+	} else if end := slices.IndexFunc(p.sensors, func(sensor []types.Value) bool { return !isOfDevice(sensor) }); end > 0 {
+		middle = end
+	}
+	lower.sensors, upper.sensors = p.sensors[:middle], p.sensors[middle:]
+	return lower, upper, true
+}
+
+// storePiece takes a piece in halves until they fit in memory, or the parts that raise errors stand alone.
+func (s *step) storePiece(p piece) error {
+	lower, upper, canCut := s.halves(p)
+	if _, buckets := s.advance(p.from, p.end, mostBuckets); len(p.sensors) == 1 || len(p.sensors)*buckets*s.partWidth() <= 2*chunkStates {
+		if err := s.storeWhole(p, !canCut); !canCut || !mayPassInHalves(err) {
+			return err
+		}
+	}
+	if err := s.storePiece(lower); err != nil {
+		return err
+	}
+	return s.storePiece(upper)
+}
+
+// errTooLarge marks the node's refusal to hold a piece's states.
+var errTooLarge = errors.New("its states do not fit in memory")
+
+func mayPassInHalves(err error) bool {
+	return errors.Is(err, errTooLarge) || sqlstate.Is(err, sqlstate.PastLimit) || isDueToReadings(err)
+}
+
+// isDueToReadings reports whether every node would give an error for the same readings.
+func isDueToReadings(err error) bool {
+	if err == nil {
+		return false
+	}
+	code := sqlstate.From(err).Code
+	return pgerrcode.IsDataException(code) || code == pgerrcode.FeatureNotSupported || exec.IsDeviceTooLarge(err)
+}
+
+// storeWhole marks the states of a lone part that raise an error as failed. A query of them has failed while they
+// were live too. Nobody can delete their readings any more, and they must not hold up all others.
+func (s *step) storeWhole(p piece, isOnePart bool) error {
+	found := states{held: s.Memory.Reserve(memory.Queries)}
+	defer found.held.Release()
+	err := s.read(&found, p, s.rollup.Names)
+	if isOnePart && mayPassInHalves(err) {
+		found.fixed, found.summaries, err = nil, nil, nil
+		found.held.Release()
+		for i := 0; i < len(s.rollup.Names) && err == nil; i++ {
+			if err = s.read(&found, p, s.rollup.Names[i:i+1]); isDueToReadings(err) {
+				name := s.rollup.Names[i] + p.sensors[0][catalog.SensorColumn].Text()
+				failed := backend.Reading{Table: s.rollup.Frozen.ID, Device: deviceOf(p.sensors[0]), Sensor: name, Time: p.from, Value: plan.FailedState()}
+				found.fixed, err = append(found.fixed, failed), nil
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return s.storeStates(&found)
+}
+
+// read adds some states of a piece's parts.
+func (s *step) read(found *states, p piece, names []string) error {
+	// A state is held as a reading, which the write copies.
+	statesBytes := 2 * s.partWidth() * int(unsafe.Sizeof(backend.Reading{}))
 	q := s.newQuery()
-	parts, err := s.query(s.rollup.Parts(q.readings(from, end, where), names, q.newColumn))
+	var parts [][]types.Value
+	err := s.stream(s.rollup.Parts(q.readings(p.from, p.end, p.where(q)), names, q.newColumn), s.Memory, func(rows [][]types.Value) error {
+		for _, row := range rows {
+			if err := found.held.Grow(int64(types.RowFootprint(row) + statesBytes)); err != nil {
+				return fmt.Errorf("%w: %w", errTooLarge, err)
+			}
+		}
+		parts = appendCopies(parts, rows)
+		return nil
+	})
+	sortRows(parts)
 	for count := 0; err == nil && len(parts) > 0; parts = parts[count:] {
 		for count = 1; count < len(parts) && slices.Equal(parts[count][:catalog.TimeColumn], parts[0][:catalog.TimeColumn]); {
 			count++
 		}
 		for i := 0; i < len(names) && err == nil; i++ {
-			dst, err = s.appendState(dst, names[i], parts[:count], catalog.ValueColumn+i, from)
+			err = s.addState(found, names[i], parts[:count], catalog.ValueColumn+i, p.from)
 		}
 	}
-	return dst, err
+	return err
 }

@@ -5,6 +5,7 @@ import (
 
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
 )
@@ -47,6 +48,11 @@ func (q *query) named(names []types.Value) (where plan.Expr) {
 	return where
 }
 
+// between returns the condition that one column lies between those of two rows, which agree in the columns before it.
+func (q *query) between(first, last []types.Value, position int) plan.Expr {
+	return plan.Conjoin(q.named(first[:position]), q.compare(position, plan.GreaterOrEqual, first[position]), q.compare(position, plan.LessOrEqual, last[position]))
+}
+
 // readings returns those from one time up to another that meet some conditions.
 func (q *query) readings(from, end int64, conditions ...plan.Expr) plan.Node {
 	return &plan.Filter{Input: q.scan, Where: plan.Conjoin(plan.Conjoin(conditions...),
@@ -58,21 +64,34 @@ func (q *query) distinct(readings plan.Node, columns int) *plan.Aggregate {
 	return &plan.Aggregate{Input: readings, Groups: plan.Map(q.scan.Columns[:columns], func(c plan.Column) plan.Projection { return plan.Projection{ID: c.ID, Expr: c} })}
 }
 
-// query runs a plan under a snapshot of its own, and sorts its rows.
+// query returns a plan's rows, sorted.
 func (s *step) query(logical plan.Node) (all [][]types.Value, _ error) {
+	err := s.stream(logical, nil, func(rows [][]types.Value) error {
+		all = appendCopies(all, rows)
+		return nil
+	})
+	sortRows(all)
+	return all, err
+}
+
+// stream runs a plan under a snapshot of its own. payer may be nil.
+func (s *step) stream(logical plan.Node, payer *memory.Owner, emit func([][]types.Value) error) error {
 	snapshot, err := s.snapshot()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	compiled, err := exec.Compile(nil, snapshot.Catalog.ClusterVersion, logical)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	s.env.Now = snapshot.Now
-	err = compiled.Run(s.ctx, &exec.Env{Freezes: true, Functions: &s.env, Reader: s.Reader, Snapshot: snapshot}, func(rows [][]types.Value) error {
-		all = slices.AppendSeq(all, slices.Chunk(slices.Concat(rows...), len(rows[0])))
-		return nil
-	})
-	slices.SortFunc(all, func(a, b []types.Value) int { return slices.CompareFunc(a, b, types.Compare) })
-	return all, err
+	return compiled.Run(s.ctx, &exec.Env{Freezes: true, Functions: &s.env, Reader: s.Reader, Snapshot: snapshot, Memory: payer}, emit)
+}
+
+func appendCopies(all, rows [][]types.Value) [][]types.Value {
+	return slices.AppendSeq(all, slices.Chunk(slices.Concat(rows...), len(rows[0])))
+}
+
+func sortRows(rows [][]types.Value) {
+	slices.SortFunc(rows, func(a, b []types.Value) int { return slices.CompareFunc(a, b, types.Compare) })
 }

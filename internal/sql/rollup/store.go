@@ -10,10 +10,37 @@ import (
 	"shoal/internal/values/types"
 )
 
-// store fails unless the frozen table then has exactly these states at their times.
+// storeStates stores the periods first, so a part whose count is there has them all.
+func (s *step) storeStates(found *states) error {
+	if s.mends {
+		if err := s.compareCounts(found.fixed); err != nil {
+			return err
+		}
+	}
+	var periods []backend.Reading
+	for _, c := range found.summaries {
+		err := c.eachRunOfPeriods(s.newSummary(c.name), func(words [][]backend.Reading) (err error) {
+			if periods = append(periods, slices.Concat(words...)...); len(periods) >= chunkStates {
+				err, periods = s.store(periods), nil
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if err := s.store(periods); err != nil {
+		return err
+	}
+	return s.store(found.fixed)
+}
+
+// store fails unless the frozen table then has exactly these states at their times. They are in order of device.
 func (s *step) store(states []backend.Reading) (err error) {
 	if s.mends {
-		states, err = s.undeleted(s.uncounted(states))
+		if states, err = s.uncounted(states); err == nil {
+			states, err = s.undeleted(states)
+		}
 	}
 	if err != nil || len(states) == 0 {
 		return err

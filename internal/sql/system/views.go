@@ -8,6 +8,7 @@ package system
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 
 	"shoal/internal/contract/backend"
@@ -234,9 +235,21 @@ func ranges() *View {
 	)
 }
 
+// listNodes tells only admins why a job has stalled, since its error may quote any table.
+func listNodes(s Session) ([]backend.NodeStatus, error) {
+	all, err := s.Admin().Nodes(s.Context())
+	if _, isAdmin := s.Caller(); isAdmin {
+		return all, err
+	}
+	return plan.Map(all, func(n backend.NodeStatus) backend.NodeStatus {
+		n.Stalled, _, _ = strings.Cut(n.Stalled, ": ")
+		return n
+	}), err
+}
+
 func nodes() *View {
 	type status = backend.NodeStatus
-	return newView(catalog.ReadRole, func(s Session) ([]status, error) { return s.Admin().Nodes(s.Context()) },
+	return newView(catalog.ReadRole, listNodes,
 		id("node_id", func(n status) topology.NodeID { return n.ID }),
 		text("machine", func(n status) string { return n.Machine }),
 		text("zone", func(n status) string { return n.Zone }),

@@ -18,6 +18,7 @@ import (
 	"shoal/internal/router"
 	"shoal/internal/sql/rollup"
 	"shoal/internal/system/cpu"
+	"shoal/internal/system/memory"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
@@ -36,6 +37,7 @@ type Config struct {
 	Meta    *meta.Client
 	Members func() []gossip.Member
 	CPU     *cpu.Scheduler
+	Memory  *memory.Owner
 	Log     *slog.Logger
 	// IsElected reports whether the node leads the meta range.
 	IsElected func() bool
@@ -52,7 +54,7 @@ type freezing struct {
 
 // Freeze returns the job that freezes the buckets which are due.
 func Freeze(c Config) upkeep.Job {
-	f := &freezing{Config: c, freezer: rollup.Freezer{Reader: c.Router, Writer: c.Router, Schema: c.Meta, IsUrgent: retention.IsFreedByCommand}}
+	f := &freezing{Config: c, freezer: rollup.Freezer{Reader: c.Router, Writer: c.Router, Schema: c.Meta, Memory: c.Memory, IsUrgent: retention.IsFreedByCommand}}
 	return upkeep.Job{
 		Round: f.catchUp, Every: freezeInterval, Retry: upkeep.Period, On: upkeep.Elected,
 		Failure: "expired readings stay on disk until a roll-up can be frozen", Level: slog.LevelWarn,

@@ -113,7 +113,7 @@ func (m *mender) mendSpan(ctx context.Context, span keys.Span, whole catalog.Fro
 	task := m.CPU.Background(ctx)
 	defer task.Pause()
 	reader := backend.ReadAround(m.Router, keys.Span{Start: keys.Min, End: span.Start}, keys.Span{Start: span.End, End: keys.Max})
-	freezer := rollup.Freezer{Reader: reader, Writer: m.Router, Schema: m.Meta}
+	freezer := rollup.Freezer{Reader: reader, Writer: m.Router, Schema: m.Meta, Memory: m.Memory}
 	for _, frozen := range m.Meta.Catalog().FrozenTables(0) {
 		buckets, failed := freezer.Mend(task, frozen, rollup.Survivor{Whole: whole.Of(frozen.ID), Freed: m.Freed(frozen.Source)}, m.visitDeletions)
 		if lacking = append(lacking, buckets...); failed != nil {
