@@ -233,8 +233,8 @@ func (r *Reading) Datum() types.Value {
 type Rejection struct {
 	Line   int32
 	Reason RejectReason
-	// KeptIn is the table of rejected readings that has it, or 0.
-	KeptIn catalog.TableID
+	// KeptIn names the table of rejected readings that has it, if one does. The writer's catalog may be older than that table.
+	KeptIn string
 	// Why and Status are those of the reading's Detail.
 	Why    string
 	Status bool

@@ -10,6 +10,7 @@ import (
 	"shoal/internal/router/sched"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/cpu"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -48,7 +49,9 @@ func (s *readingStream) backfill(ctx context.Context, snapshot backend.Snapshot,
 			return nil, err
 		}
 		switch {
-		case len(rest)+len(round.skipped)+round.heldReadings < planned:
+		case len(round.unfit) > 0 && s.backfills:
+			return nil, memory.ErrFullForBackfill()
+		case len(round.unfit) > 0, len(rest)+len(round.skipped)+round.heldReadings < planned:
 			tries, heldRounds = 0, 0
 		case len(round.held) == 0:
 			tries++
@@ -68,13 +71,26 @@ func (s *readingStream) backfill(ctx context.Context, snapshot backend.Snapshot,
 		for device := range round.held {
 			rest = append(rest, readingsIn(sorted, keys.Point(device))...)
 		}
-		sorted = rest
+		sorted, rejected = round.refuseUnfit(rest, rejected)
 		slices.SortFunc(sorted, compareForAppend)
 	}
 	for _, r := range sorted {
 		rejected = append(rejected, rejectedReading{r, backend.RejectedLate})
 	}
 	return rejected, nil
+}
+
+// refuseUnfit moves those that a leader had no room for from the next round's readings to the rejected ones.
+func (b *backfills) refuseUnfit(next []backend.Reading, rejected []rejectedReading) ([]backend.Reading, []rejectedReading) {
+	slices.SortFunc(b.unfit, compareForAppend)
+	next = slices.DeleteFunc(next, func(r backend.Reading) bool {
+		_, isUnfit := slices.BinarySearchFunc(b.unfit, r, compareForAppend)
+		if isUnfit {
+			rejected = append(rejected, rejectedReading{r, backend.RejectedNoRoom})
+		}
+		return isUnfit
+	})
+	return next, rejected
 }
 
 // planRound checks some sorted readings against the stored ones, and works out what becomes of each if that check stands.
@@ -177,6 +193,8 @@ type backfills struct {
 	// held has the devices that were left alone, and heldReadings counts what was sent of them.
 	held         map[keys.Key]bool
 	heldReadings int
+	// unfit has the readings that a leader had no room for. All devices of their commands are held.
+	unfit []backend.Reading
 }
 
 // limit keeps at most a chunk of each device from either list, and returns the rest. Two chunks
@@ -262,5 +280,11 @@ func (b *backfills) Applied(covered keys.Span, result *command.Result, _ topolog
 		b.held[at(position).Device] = true
 	}
 	b.heldReadings += len(result.Held)
+	for _, position := range result.Refused {
+		b.unfit = append(b.unfit, at(position))
+	}
+	for position := 0; position < len(late)+len(ahead) && len(result.Refused) > 0; position++ {
+		b.held[at(position).Device] = true
+	}
 	return nil
 }

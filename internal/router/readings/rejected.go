@@ -37,20 +37,28 @@ func (s *readingStream) keepRejected(ctx context.Context, snapshot backend.Snaps
 	}
 	var kinds []kind
 	var readings [][]backend.Reading
+	rejections := make([]backend.Rejection, 0, len(rejected))
 	for _, r := range rejected {
+		if r.reason == backend.RejectedNoRoom {
+			rejections = append(rejections, refusalOf(&r.Reading, s.options.ReturnsRefused))
+			continue
+		}
 		position := slices.Index(kinds, kind{r.Table, r.reason})
 		if position < 0 {
 			position, kinds, readings = len(kinds), append(kinds, kind{r.Table, r.reason}), append(readings, nil)
 		}
 		readings[position] = append(readings[position], r.Reading)
 	}
-	rejections := make([]backend.Rejection, 0, len(rejected))
 	for i, k := range kinds {
 		keptIn := snapshot.Catalog.TableByID(k.table).Rejected
+		var name string
+		if keptIn != 0 {
+			name = snapshot.Catalog.TableByID(keptIn).Name
+		}
 		if keptIn == 0 || s.options.FromRejected {
 			// A roll-up's frozen table keeps none, and a row that is stored again could undo its deletion.
 			for _, r := range readings[i] {
-				rejections = append(rejections, backend.Rejection{Line: r.Line, Reason: k.reason, KeptIn: keptIn})
+				rejections = append(rejections, backend.Rejection{Line: r.Line, Reason: k.reason, KeptIn: name})
 			}
 			continue
 		}
@@ -71,8 +79,10 @@ func (s *readingStream) keepRejected(ctx context.Context, snapshot backend.Snaps
 		if rejections, err = s.reject(ctx, terms, snapshot.Stamp, readings[i], rejections); err != nil {
 			return nil, err
 		}
-		for _, r := range rejections[first:] {
-			if r.Refused != nil {
+		for j := first; j < len(rejections); j++ {
+			if r := &rejections[j]; r.Reason != backend.RejectedNoRoom {
+				r.KeptIn = name
+			} else if r.Refused != nil {
 				r.Refused.Table = k.table
 			}
 		}
@@ -148,13 +158,13 @@ func (r *rejects) appendOutcomes(dst []backend.Rejection) []backend.Rejection {
 	first := len(dst)
 	for i := range r.readings {
 		reading := &r.readings[i]
-		dst = append(dst, backend.Rejection{Line: reading.Line, Reason: r.terms.Reason, KeptIn: reading.Table, Status: reading.IsStatus()})
+		dst = append(dst, backend.Rejection{Line: reading.Line, Reason: r.terms.Reason, Status: reading.IsStatus()})
 		if reading.Detail != nil {
 			dst[first+i].Why = reading.Detail.Why
 		}
 	}
 	for _, position := range r.noRoom {
-		dst[first+position] = r.refusalOf(&r.readings[position])
+		dst[first+position] = refusalOf(&r.readings[position], r.returnsRefused)
 	}
 	return dst
 }

@@ -370,14 +370,14 @@ func (a *appends) Applied(covered keys.Span, result *command.Result, _ topology.
 		a.skipped = append(a.skipped, sent[position])
 	}
 	for _, position := range result.Refused {
-		a.refused = append(a.refused, a.refusalOf(&sent[position]))
+		a.refused = append(a.refused, refusalOf(&sent[position], a.returnsRefused))
 	}
 	return nil
 }
 
-func (a *appends) refusalOf(reading *backend.Reading) backend.Rejection {
+func refusalOf(reading *backend.Reading, returnsIt bool) backend.Rejection {
 	refusal := backend.Rejection{Line: reading.Line, Reason: backend.RejectedNoRoom, Status: reading.IsStatus()}
-	if a.returnsRefused {
+	if returnsIt {
 		refusal.Refused = new(*reading)
 	}
 	return refusal

@@ -2,11 +2,15 @@ package readings
 
 import (
 	"context"
+	"errors"
 	"slices"
+
+	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 )
 
 // longDevice is a round's readings of one device, which must appear together and are too much for one command.
@@ -42,6 +46,10 @@ func (s *readingStream) backfillTogether(ctx context.Context, b *backfills, long
 		}
 		return s.stageBackfill(ctx, st, b.terms, long.late, long.ahead)
 	})
+	if refusal, _ := errors.AsType[*sqlstate.Error](err); refusal != nil && refusal.Code == pgerrcode.OutOfMemory && !s.backfills {
+		// A chunk that cannot be staged says no more than that. Other devices need not wait for it.
+		b.unfit, outcome, err = slices.Concat(b.unfit, long.late, long.ahead), command.Held, nil
+	}
 	if outcome == command.Held {
 		b.held[long.device] = true
 		b.heldReadings += len(long.late) + len(long.ahead)

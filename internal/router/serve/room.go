@@ -3,6 +3,7 @@ package serve
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 
@@ -11,8 +12,10 @@ import (
 	"shoal/internal/storage/command"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/quality"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 // Room says which nodes are short of what. Any goroutine may call it, and it does not block.
@@ -81,8 +84,15 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 		switch left, err := withoutNewSensors(kind, encoded, data); {
 		case err == nil:
 			return left, nil
+		case errors.Is(err, command.ErrIndivisible) && kind == command.Write && srv.config.Catalog().ClusterVersion >= version.V8:
+			// Nothing is logged, and its sender plans it again without these.
+			unfit, _ := command.Failing(encoded, fitsWithStatus(encoded, data)) // Filter has decoded it.
+			if len(unfit) > 0 {
+				return screened{removed: unfit}, nil
+			}
+			fallthrough
 		case errors.Is(err, command.ErrIndivisible):
-			return whole, memory.ErrFullForBackfill(uint64(noMemory))
+			return whole, memory.ErrFullForBackfill()
 		}
 	case command.Adopt:
 		if noDisk != nil {
@@ -151,9 +161,22 @@ func withoutNewSensors(kind command.Kind, encoded []byte, data knower) (left scr
 			return data.Knows(o.Device, 0, "") || string(o.Device) == string(backend.StrayHost)
 		})
 	default:
-		left.command, left.removed, err = command.Filter(encoded, data.Fits)
+		left.command, left.removed, err = command.Filter(encoded, fitsWithStatus(encoded, data))
 	}
 	return left, err
+}
+
+// fitsWithStatus is data.Fits, but fails a sensor too if the command has a status for it that does not fit.
+// A value that was saved alone could never get its status.
+func fitsWithStatus(encoded []byte, data knower) command.SensorTest {
+	lacksStatus := map[[2]string]bool{}
+	_, _ = command.Failing(encoded, func(o command.Offer) bool { // The caller decodes it again.
+		if owner, isStatus := strings.CutSuffix(o.Sensor, quality.Suffix); isStatus && !data.Fits(o) {
+			lacksStatus[[2]string{string(o.Device), owner}] = true
+		}
+		return true
+	})
+	return func(o command.Offer) bool { return data.Fits(o) && !lacksStatus[[2]string{string(o.Device), o.Sensor}] }
 }
 
 // shortages returns a voter that has no memory for new sensors, or 0, and those whose disks are full, or too

@@ -77,7 +77,7 @@ func (f *full) WriteReadings(_ context.Context, readings []backend.Reading, _ ba
 		} else if f.noHost || r.Device != backend.StrayHost {
 			refused = append(refused, backend.Rejection{Line: r.Line, Reason: backend.RejectedNoRoom, Refused: &r})
 		} else {
-			refused = append(refused, backend.Rejection{Line: r.Line, Reason: r.Detail.Reject, KeptIn: f.tables.TableByID(r.Table).Rejected})
+			refused = append(refused, backend.Rejection{Line: r.Line, Reason: r.Detail.Reject, KeptIn: f.tables.TableByID(f.tables.TableByID(r.Table).Rejected).Name})
 		}
 	}
 	return refused, nil

@@ -77,7 +77,7 @@ func (p *Post) count(piece *lineproto.Batch, rejections []backend.Rejection, ref
 	for _, r := range rejections {
 		if !r.Status {
 			p.Saved--
-		} else if r.Line == reported {
+		} else if r.Line == reported && (r.Reason != backend.RejectedNoRoom || r.Line == lost) {
 			continue
 		}
 		if r.Reason != backend.RejectedBad {
@@ -86,8 +86,8 @@ func (p *Post) count(piece *lineproto.Batch, rejections []backend.Rejection, ref
 		}
 		if r.Reason != backend.RejectedNoRoom {
 			p.Rejected++
-			if name := p.Tables.TableByID(r.KeptIn).Name; !slices.Contains(p.keptIn, name) {
-				p.keptIn = append(p.keptIn, name)
+			if !slices.Contains(p.keptIn, r.KeptIn) {
+				p.keptIn = append(p.keptIn, r.KeptIn)
 			}
 		} else if p.Refused++; r.Line != lost {
 			p.deferLine(r.Line, r.Explain())

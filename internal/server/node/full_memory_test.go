@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tests/tier"
@@ -57,6 +58,15 @@ func TestANodeWithNoRoomLeavesNewSensorsWithTheirSender(t *testing.T) {
 		"readings,plant=p,line=l,device=inexact s=9007199254740993i@\n"
 	await(func(int) string { return strings.ReplaceAll(mixed, "@", " 1000000001") }, postReply{http.StatusServiceUnavailable, 1, 1, 4})
 
+	// A value waits for room for its first status, also if another of its line is rejected.
+	for line, want := range map[string]postReply{
+		known + ",quality=Uncertain s=3 1000000002":                         {http.StatusServiceUnavailable, 0, 0, 1},
+		known + ",quality=Uncertain s=9007199254740993i,t=\"c\" 1000000002": {http.StatusServiceUnavailable, 0, 1, 1},
+		known + ",quality=Uncertain s=9007199254740993i 1000000002":         {http.StatusServiceUnavailable, 0, 1, 1},
+	} {
+		await(func(int) string { return line }, want)
+	}
+
 	// With no timestamps it cannot be sent again, so all of it is kept.
 	await(func(int) string { return strings.ReplaceAll(mixed, "@", "") }, postReply{http.StatusBadRequest, 1, 5, 0})
 	await(func(int) string { return known + " s=4,fresh=7\nreadings,plant=p,line=m,device=new motor.rpm=7" }, postReply{http.StatusBadRequest, 1, 2, 0})
@@ -98,4 +108,17 @@ func TestANodeWithNoRoomLeavesNewSensorsWithTheirSender(t *testing.T) {
 		fmt.Fprintf(&named, "%s,sensor=%s a=1,b=1,c=1,d=1,e=1,f=1,g=1,h=1,i=1,j=1 %d\n", known, strings.Repeat("x", 240), 1000000001+i)
 	}
 	await(func(int) string { return named.String() + known + " s=6" }, postReply{http.StatusBadRequest, 1, 40_000, 0})
+
+	// A table that stores late readings checks a backlog first, and then saves it in one command, or in stages.
+	if _, err := c.Connect(0).Exec(t.Context(), "ALTER TABLE readings SET (late_readings = 'store')"); err != nil {
+		t.Fatal(err)
+	}
+	var backlog strings.Builder
+	for i := range 20 {
+		fmt.Fprintf(&backlog, "%s s=1 %d\n", known, time.Now().Add(time.Minute).Unix()+int64(i))
+	}
+	await(func(int) string {
+		return known + " s=1 1000000000\n" + known + " s=1,fresh=1 999999999\n" + backlog.String()
+	}, postReply{http.StatusServiceUnavailable, 21, 0, 2})
+	await(func(int) string { return strings.ReplaceAll(texts.String(), "=known", "=long") + backlog.String() }, postReply{http.StatusServiceUnavailable, 20, 0, 2400})
 }

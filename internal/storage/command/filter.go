@@ -80,6 +80,33 @@ func Filter(command []byte, keep SensorTest) (left []byte, removed []int, err er
 	return left, removed, runs.Err()
 }
 
+// Failing returns the positions of an Append's or a Write's readings that fail a test. As in a Result, the late ones come first.
+func Failing(command []byte, keep SensorTest) (positions []int, _ error) {
+	var envelope Envelope
+	if err := envelope.Reset(command); err != nil {
+		return nil, err
+	}
+	var runs Runs
+	position := 0
+	for part, encoded := range [...][]byte{envelope.Late, envelope.Append} {
+		if len(encoded) == 0 {
+			continue
+		}
+		for runs.Reset(encoded); runs.Next(); position += len(runs.Times) {
+			named := runs.Sensors[runs.Sensor]
+			if !keep(Offer{runs.Device, named.Table, string(named.Name), runs.Times, part == 0 || envelope.Checked > Unchecked}) {
+				for i := range runs.Times {
+					positions = append(positions, position+i)
+				}
+			}
+		}
+		if err := runs.Err(); err != nil {
+			return nil, err
+		}
+	}
+	return positions, nil
+}
+
 // FilterStage is Filter for a Stage. One is always left, and it says itself which sensors it lacks.
 func FilterStage(command []byte, keep SensorTest) ([]byte, error) {
 	staging, err := DecodeStaging(command)

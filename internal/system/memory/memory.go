@@ -186,8 +186,8 @@ func ErrFull(node uint64) *sqlstate.Error {
 }
 
 // ErrFullForBackfill is ErrFull for a backfill.
-func ErrFullForBackfill(node uint64) *sqlstate.Error {
-	err := sqlstate.Errorf(pgerrcode.OutOfMemory, "node %d has no memory for the new sensors or layers that this backfill needs", node)
+func ErrFullForBackfill() *sqlstate.Error {
+	err := sqlstate.Errorf(pgerrcode.OutOfMemory, "a node has no memory for the new sensors or layers that this backfill needs")
 	err.Hint = "Load history oldest first: each load that goes back before the earlier ones takes more memory. Otherwise add nodes, or raise --memory."
 	return err
 }

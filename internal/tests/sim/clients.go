@@ -200,7 +200,7 @@ func (g *gateway) sendStale() {
 	conflicting, late := repeat, repeat
 	conflicting.Line, conflicting.Value = 1, -1
 	late.Line, late.Time = 2, late.Time-1
-	want := []backend.Rejection{{Line: 1, KeptIn: rejectedTable, Reason: backend.RejectedConflict}, {Line: 2, KeptIn: rejectedTable, Reason: backend.RejectedLate}}
+	want := []backend.Rejection{{Line: 1, KeptIn: "rejected", Reason: backend.RejectedConflict}, {Line: 2, KeptIn: "rejected", Reason: backend.RejectedLate}}
 	rejections, err := g.writeReadings(g.anyServer(), nil, []backend.Reading{repeat, conflicting, late})
 	if g.judge(err) == acknowledged && !slices.Equal(rejections, want) {
 		g.failf("stale readings of %s got the rejections %v", repeat.Device, rejections)
