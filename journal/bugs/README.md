@@ -28,6 +28,9 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 
 ## Backups and buckets
 
+- [A bucket's replies were believed](a-buckets-replies-were-believed.md)
+- [The last copies of a missing object were deleted](last-copies-of-a-missing-object-were-deleted.md)
+- [A full bucket was never emptied](a-full-bucket-was-never-emptied.md)
 
 ## Connectors and imports
 

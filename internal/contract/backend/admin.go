@@ -14,8 +14,7 @@ type Admin interface {
 	Ranges(ctx context.Context) ([]RangeStatus, error)
 	Nodes(ctx context.Context) ([]NodeStatus, error)
 	Segments(ctx context.Context, onlyWeak bool) ([]SegmentStatus, error)
-	// UnclaimedBytes returns how much stays in each of the catalog's Archives only because another copy of the cluster may need it.
-	UnclaimedBytes(ctx context.Context) map[int]int64
+	Archives(ctx context.Context) ArchiveStatus
 	Events(ctx context.Context, log Log) ([]Event, error)
 	// Split makes at the start of a range, and returns that range.
 	Split(ctx context.Context, at keys.Key) (topology.RangeID, error)
@@ -24,6 +23,14 @@ type Admin interface {
 	Move(ctx context.Context, id topology.RangeID, from, to topology.NodeID) error
 	// Drain moves everything off a node and removes it from the cluster.
 	Drain(ctx context.Context, node topology.NodeID) error
+}
+
+// ArchiveStatus is what shoal.archives shows beside the catalog.
+type ArchiveStatus struct {
+	// UnclaimedBytes has how much stays in each of the catalog's Archives only because another copy of the cluster may need it.
+	UnclaimedBytes map[int]int64
+	// Failure is why some node cannot use the bucket.
+	Failure string
 }
 
 // RangeStatus is a row of shoal.ranges. Its rates cover all the replicas.

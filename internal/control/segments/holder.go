@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/storage/archive"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
@@ -21,6 +22,7 @@ import (
 // holder is a node's side of a census. It reports the node's copies, and deletes those that the newest census has no use for.
 type holder struct {
 	*env
+	archive  *archive.Archive
 	repairer *repairer
 	freeing  *freeing
 	fence    fence
@@ -80,13 +82,13 @@ func (hd *holder) obey(ctx context.Context, request ordersRequest) (_ struct{}, 
 	hd.mu.Lock()
 	earlier := hd.unnamedSince
 	hd.mu.Unlock()
-	due := request.Orders.Surplus
+	var unnamed []segment.ID
 	own, _ := find(hd.knownMembers(), hd.config.Node)
 	atOnce := own.Full || hd.config.Room() <= 0 || hd.stopped.Load() || hd.freeing.isFreeing() || hd.keepsTooMuch(request.Orders.Unnamed)
 	for _, id := range request.Orders.Unnamed {
 		// A recovery may go back to a replica that still names it.
 		if since[id] = cmp.Or(earlier[id], now); atOnce || now.Sub(since[id]) >= hd.config.Tuning.KeepUnnamed {
-			due = append(due, id)
+			unnamed = append(unnamed, id)
 		}
 	}
 	spared := map[segment.ID]bool{}
@@ -101,6 +103,7 @@ func (hd *holder) obey(ctx context.Context, request ordersRequest) (_ struct{}, 
 	hd.unnamedSince = since
 	hd.mu.Unlock()
 	hd.repairer.takeOrders(request.Orders.Fetch, request.Orders.Move)
+	due := slices.Concat(request.Orders.Surplus, hd.spareLastCopies(ctx, unnamed))
 	for i := 0; i < len(due) && err == nil; i++ {
 		err = hd.fence.obey(request.Stamp, func() error {
 			// The node may have got a replica since the census, whose leader then counts on the copy.

@@ -25,7 +25,7 @@ func (s *Service) List(ctx context.Context, onlyWeak bool) ([]backend.SegmentSta
 			"the segments of %s cannot be listed, since no leader answers for those keys; shoal.weak_segments has what is known", unknown[0]))
 	}
 	files, c, copies := map[segment.Ref]backend.SegmentStatus{}, s.config.Meta.Catalog(), newTally(0)
-	missing, failure := s.gatherTrouble(ctx)
+	missing, bucket := s.gatherTrouble(ctx)
 	spoiled := s.gatherSpoiled(ctx)
 	var report Report
 	gather(ctx, s.env, s.knownMembers(), kindCopies, func(_ topology.NodeID, encoded []byte) {
@@ -48,8 +48,8 @@ func (s *Service) List(ctx context.Context, onlyWeak bool) ([]backend.SegmentSta
 				file.Voters = copies.voters[copies.find(e.ID).voters]
 				file.Holders, file.Damaged = copies.holdersOf(e.Ref)
 			}
-			if failure != "" && (e.Bin.IsArchive() || c.Settings.Archive != "" && s.isOld(c.TableByID(file.Table), e)) {
-				file.Failure = failure
+			if bucket.Failure != "" && (e.Bin.IsArchive() || c.Settings.Archive != "" && s.isOld(c.TableByID(file.Table), e)) {
+				file.Failure = bucket.Failure
 			}
 			if other, found := files[e.Ref]; found {
 				file.Span = keys.Span{Start: min(other.Span.Start, e.Span.Start), End: max(other.Span.End, e.Span.End)}

@@ -2,19 +2,22 @@ package segments
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/storage/archive"
 	"shoal/internal/storage/segment"
 	"shoal/internal/system/wait"
 )
 
 // A node's copy of a file that has moved to a bucket may have been put back by an operator, because its object is lost.
 // So such a copy goes only once the object has been read through, and has been uploaded again if need be.
+// The bucket may also lose it later. So it is looked for again after each census, and by each voter just before that deletes its copy.
+
+// checksAtOnce is how many objects are looked for at a time.
+const checksAtOnce = 32
 
 // onDiskToo returns the objects of which nodes have copies.
 func (t *tally) onDiskToo() map[segment.Ref]bool {
@@ -73,10 +76,9 @@ func (ar *archiver) confirmAll(ctx context.Context, found *Findings) map[segment
 	asking.SetLimit(atOnce)
 	confirmed, earlier, spoiled := map[segment.Ref]bool{}, ar.census.confirmed.Load(), ar.gatherSpoiled(ctx)
 	for ref := range found.twins {
-		asking.Go(func() (err error) {
-			if earlier == nil || !(*earlier)[ref] || spoiled[ref] {
-				err = ar.confirm(ctx, ref, found.justMoved[ref] && !spoiled[ref])
-			}
+		asking.Go(func() error {
+			isReadThrough := found.justMoved[ref] || earlier != nil && (*earlier)[ref]
+			err := ar.confirm(ctx, ref, isReadThrough && !spoiled[ref])
 			mu.Lock()
 			defer mu.Unlock()
 			confirmed[ref] = err == nil
@@ -89,14 +91,55 @@ func (ar *archiver) confirmAll(ctx context.Context, found *Findings) map[segment
 	return confirmed
 }
 
-// confirm returns nil once the bucket has an object. It reads all of it, unless its upload has just done so.
-func (ar *archiver) confirm(ctx context.Context, ref segment.Ref, readBack bool) error {
-	if readBack {
-		if err := ar.archive.CheckEnd(ref); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, segment.ErrDamaged) {
-			return err
-		}
+// confirm returns nil once the bucket has an object. It reads all of it, unless that has been done and its end is still there.
+func (ar *archiver) confirm(ctx context.Context, ref segment.Ref, isReadThrough bool) error {
+	if isReadThrough && checkEnd(ctx, ar.archive, ref) == nil {
+		return nil
 	}
 	onDisk := ref
 	onDisk.Bin = 0
 	return ar.upload(ctx, onDisk, ref.Bin)
+}
+
+func checkEnd(ctx context.Context, bucket *archive.Archive, ref segment.Ref) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return bucket.CheckEnd(ctx, ref)
+}
+
+// spareLastCopies leaves out of some files those that the node's replicas read from a bucket, unless that has them now.
+// The next census orders them again.
+func (hd *holder) spareLastCopies(ctx context.Context, due []segment.ID) []segment.ID {
+	if len(due) == 0 || len(hd.config.Meta.Catalog().Archives) == 0 {
+		return due
+	}
+	objects := map[segment.ID]segment.Ref{}
+	for _, r := range hd.ownReplicas() {
+		for _, e := range LiveEntries(r.Data) {
+			if e.Bin.IsArchive() {
+				objects[e.ID] = e.Ref
+			}
+		}
+	}
+	// The census waits for this.
+	ctx, cancel := context.WithTimeout(ctx, callTimeout/2)
+	defer cancel()
+	var asking errgroup.Group
+	asking.SetLimit(checksAtOnce)
+	mayGo := make([]bool, len(due))
+	for i, id := range due {
+		ref, isArchived := objects[id]
+		asking.Go(func() error {
+			mayGo[i] = !isArchived || hd.archive.CheckEnd(ctx, ref) == nil
+			return nil
+		})
+	}
+	_ = asking.Wait() // None fails.
+	var going []segment.ID
+	for i, id := range due {
+		if mayGo[i] {
+			going = append(going, id)
+		}
+	}
+	return going
 }

@@ -5,10 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"shoal/internal/replication/replica"
+	"shoal/internal/storage/archive"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
@@ -32,29 +37,18 @@ func (hd *holder) Held() (map[segment.ID][]int64, error) {
 	return held, nil
 }
 
-// MissingFromArchives returns those of some entries that their buckets say they do not have, or that a read has found damaged
-// and still are. It goes on past a bucket that does not answer, which lacks none, and names that in unheard.
+// MissingFromArchives returns those of some entries whose objects a read finds missing or damaged.
+// It goes on past a bucket that does not answer, which lacks none, and names that in unheard.
 func (ar *archiver) MissingFromArchives(ctx context.Context, entries []sealed.Entry) (missing []sealed.Entry, unheard error) {
-	suspects := ar.gatherSpoiled(ctx)
-	listed := map[segment.Bin]map[segment.ID]int64{}
+	suspects, byBin := ar.gatherSpoiled(ctx), map[segment.Bin][]sealed.Entry{}
 	for _, e := range entries {
-		if _, asked := listed[e.Bin]; !asked && e.Bin.IsArchive() {
-			brief, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(len(entries))*time.Millisecond)
-			found, err := ar.archive.List(brief, e.Bin)
-			listed[e.Bin], unheard = found.Sizes, cmp.Or(unheard, err)
-			cancel()
+		if e.Bin.IsArchive() {
+			byBin[e.Bin] = append(byBin[e.Bin], e)
 		}
-		switch sizes := listed[e.Bin]; {
-		case sizes == nil:
-		case sizes[e.ID] != e.Bytes:
-			missing = append(missing, e)
-		case suspects[e.Ref]:
-			if err := ar.archive.Recheck(ctx, e.Ref); errors.Is(err, segment.ErrDamaged) {
-				missing = append(missing, e)
-			} else {
-				unheard = cmp.Or(unheard, err)
-			}
-		}
+	}
+	for _, bin := range slices.Sorted(maps.Keys(byBin)) {
+		_, lost, err := lookUp(ctx, ar.archive, bin, byBin[bin], suspects)
+		missing, unheard = append(missing, lost...), cmp.Or(unheard, err)
 	}
 	return missing, unheard
 }
@@ -69,22 +63,56 @@ func (ar *archiver) FindInArchives(ctx context.Context, lost []sealed.Entry) (ma
 	}) {
 		return nil, nil
 	}
-	found, spoiled := map[segment.Ref]segment.Bin{}, ar.gatherSpoiled(ctx)
+	found, suspects := map[segment.Ref]segment.Bin{}, ar.gatherSpoiled(ctx)
 	for i, a := range c.Archives {
-		brief, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(len(lost))*time.Millisecond)
-		listed, err := ar.archive.List(brief, segment.ArchiveBin(i))
-		cancel()
+		bin := segment.ArchiveBin(i)
+		others := slices.DeleteFunc(slices.Clone(lost), func(e sealed.Entry) bool { return e.Bin == bin })
+		present, _, err := lookUp(ctx, ar.archive, bin, others, suspects)
 		if err != nil && a.Address == c.Settings.Archive {
 			return nil, fmt.Errorf("the bucket may have some history that seems lost; if it is gone, reset shoal.archive: %w", err)
 		}
-		for _, e := range lost {
-			moved := e.Ref
-			if moved.Bin = segment.ArchiveBin(i); moved != e.Ref && listed.Sizes[e.ID] == e.Bytes && !spoiled[moved] {
-				found[e.Ref] = moved.Bin
-			}
+		for _, e := range present {
+			found[e.Ref] = bin
 		}
 	}
 	return found, nil
+}
+
+// lookUp sorts some entries by whether a bin has their files. A list only spares the reads of those that it has and that nobody
+// suspects, so a file is lost only if a read of it says so. After a failure, some may be neither.
+func lookUp(ctx context.Context, bucket *archive.Archive, bin segment.Bin, entries []sealed.Entry, suspects map[segment.Ref]bool) (present, lost []sealed.Entry, _ error) {
+	brief, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(len(entries))*time.Millisecond)
+	defer cancel()
+	listed, err := bucket.List(brief, bin)
+	if err != nil {
+		return nil, nil, err
+	}
+	var mu sync.Mutex
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(checksAtOnce)
+	for _, e := range entries {
+		ref := e.Ref
+		ref.Bin = bin
+		reading.Go(func() (err error) {
+			if suspects[ref] || listed.Sizes[ref.ID] != ref.Bytes && checkEnd(ctx, bucket, ref) != nil {
+				err = bucket.Recheck(ctx, ref)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case err == nil:
+				present = append(present, e)
+			case archive.IsLoss(err):
+				lost = append(lost, e)
+			default:
+				return err
+			}
+			return nil
+		})
+	}
+	err = reading.Wait()
+	slices.SortStableFunc(lost, func(a, b sealed.Entry) int { return cmp.Or(slices.Compare(a.ID[:], b.ID[:]), cmp.Compare(a.Span.Start, b.Span.Start)) })
+	return present, lost, err
 }
 
 // Revival is a span that goes back to a replica which names some files.

@@ -166,7 +166,7 @@ func New(config Config) *Service {
 	s.placer = &placer{env: en, rolls: rangeRolls{all: map[topology.RangeID]*rangeRoll{}}}
 	s.uploader, s.repairer = &uploader{env: en}, newRepairer(en)
 	s.sealer, s.merger = newSealer(en, s.placer), &merger{env: en, placer: s.placer}
-	s.holder = &holder{env: en, repairer: s.repairer, freeing: freeing, verifier: newVerifier(2 * config.Tuning.CensusEvery)}
+	s.holder = &holder{env: en, archive: s.archive, repairer: s.repairer, freeing: freeing, verifier: newVerifier(2 * config.Tuning.CensusEvery)}
 	s.census = &census{env: en, fence: &s.holder.fence, freeing: freeing, files: s.reader}
 	s.archiver = &archiver{env: en, archive: s.archive, files: s.reader, placer: s.placer, merger: s.merger, repairer: s.repairer, census: s.census, freeing: freeing}
 	en.noteMembers()

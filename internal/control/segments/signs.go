@@ -64,6 +64,19 @@ func (s *signer) signMeanwhile(ctx context.Context, archives []catalog.Archive) 
 	}
 }
 
+// hasOnlyEarlierSigns reports whether one of the cluster's own stands among some signs, and none of another cluster.
+func (s *signer) hasOnlyEarlierSigns(signs map[string]time.Time) (hasOwn bool) {
+	inherited, earlier := s.config.Meta.Catalog().Signs()
+	for sign := range signs {
+		if slices.Contains(earlier, sign) {
+			hasOwn = true
+		} else if !slices.Contains(inherited, sign) {
+			return false
+		}
+	}
+	return hasOwn
+}
+
 // clearSigns deletes the cluster's earlier ones, and those from before an operator's claim. It reports whether another is left
 // than those that it inherited. Those stay, since they may be all that keeps a third cluster from deleting what their owner needs.
 func (s *signer) clearSigns(ctx context.Context, bin segment.Bin, signs map[string]time.Time) (foreign bool, failure error) {

@@ -3,6 +3,7 @@ package segments
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"shoal/internal/storage/segment"
@@ -35,6 +36,8 @@ type unnamedObject struct {
 type listing struct {
 	sizes   map[segment.ID]int64
 	foreign bool
+	// unsigned is why the sweep's sign could not be put.
+	unsigned error
 }
 
 // sweepArchive is for the meta range's leader. It runs until ctx ends.
@@ -109,12 +112,14 @@ func (w *sweeper) sweep(ctx context.Context, archives []catalog.Archive) (found 
 		grace = max(grace, 2*w.config.Tuning.KeepUnnamed)
 	}
 	w.unnamed, found.unclaimed = map[segment.ID]unnamedObject{}, map[int]int64{}
+	var unsigned error
 	for bin, listing := range listings {
 		a := archives[bin.Archive()]
 		if a.Use == catalog.LeftArchive {
 			continue
 		}
 		found.objects += len(listing.sizes)
+		unsigned = cmp.Or(unsigned, listing.unsigned)
 		for id, bytes := range listing.sizes {
 			if !after.Whole || after.isNamed(id) {
 				continue
@@ -135,6 +140,7 @@ func (w *sweeper) sweep(ctx context.Context, archives []catalog.Archive) (found 
 			w.unnamed[id] = o
 		}
 	}
+	found.failure = cmp.Or(found.failure, unsigned)
 	return found
 }
 
@@ -154,6 +160,7 @@ func (w *sweeper) list(ctx context.Context, archives []catalog.Archive, last *Fi
 	for _, ref := range last.archived {
 		used[ref.Bin] = true
 	}
+	isSigned := true
 	for i, a := range archives {
 		bin := segment.ArchiveBin(i)
 		if w.done[bin] {
@@ -163,11 +170,11 @@ func (w *sweeper) list(ctx context.Context, archives []catalog.Archive, last *Fi
 		if err != nil && a.Use != catalog.LeftArchive {
 			return nil, err
 		} else if err == nil {
-			listings[bin] = listing
+			listings[bin], isSigned = listing, isSigned && listing.unsigned == nil
 			w.done[bin] = !used[bin] && last.Whole && (a.Use == catalog.LeftArchive || len(listing.sizes) == 0) && w.archive.SetSign(ctx, bin, w.sign, false) == nil
 		}
 	}
-	w.alone = true
+	w.alone = isSigned
 	return listings, nil
 }
 
@@ -177,13 +184,25 @@ func (w *sweeper) signAndList(ctx context.Context, bin segment.Bin, use catalog.
 		ctx, cancel = context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 	}
-	if err := w.archive.SetSign(ctx, bin, w.sign, used || use == catalog.OwnArchive); err != nil {
-		return listing{}, err
+	needsSign := used || use == catalog.OwnArchive
+	// A bucket that is full takes no sign, and only a sweep can empty it.
+	unsigned := w.archive.SetSign(ctx, bin, w.sign, needsSign)
+	if unsigned != nil && use != catalog.OwnArchive {
+		return listing{}, unsigned
 	}
 	listed, err := w.archive.List(ctx, bin)
 	if err != nil {
-		return listing{}, err
+		return listing{}, cmp.Or(unsigned, err)
+	}
+	switch _, hasSign := listed.Signs[w.sign]; {
+	case needsSign && !hasSign && unsigned == nil:
+		return listing{}, errors.New("its list lacks an object that has just been written, and so may lack others")
+	case needsSign && !hasSign:
+		if !w.hasOnlyEarlierSigns(listed.Signs) {
+			return listing{}, unsigned
+		}
+		return listing{sizes: listed.Sizes, unsigned: unsigned}, nil
 	}
 	foreign, err := w.clearSigns(ctx, bin, listed.Signs)
-	return listing{listed.Sizes, foreign}, err
+	return listing{listed.Sizes, foreign, unsigned}, err
 }

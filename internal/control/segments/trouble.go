@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/topology"
 )
@@ -26,32 +27,32 @@ func (ar *archiver) archiveTrouble() (trouble archiveTrouble) {
 	return trouble
 }
 
-// UnclaimedBytes implements backend.Admin.
-func (ar *archiver) UnclaimedBytes(ctx context.Context) map[int]int64 {
-	bytes := map[int]int64{}
-	gather(ctx, ar.env, ar.knownMembers(), kindTrouble, func(_ topology.NodeID, trouble archiveTrouble) { maps.Copy(bytes, trouble.Unclaimed) })
-	return bytes
+// Archives implements backend.Admin.
+func (ar *archiver) Archives(ctx context.Context) backend.ArchiveStatus {
+	_, status := ar.gatherTrouble(ctx)
+	return status
 }
 
 func (ar *archiver) serveTrouble(context.Context, struct{}) ([]archiveTrouble, error) {
 	return []archiveTrouble{ar.archiveTrouble()}, nil
 }
 
-// gatherTrouble returns the objects that are missing, and why some node cannot use the bucket.
-func (ar *archiver) gatherTrouble(ctx context.Context) (missing map[segment.ID]bool, failure string) {
+// gatherTrouble returns the objects that are missing, and all else that nodes know to be wrong.
+func (ar *archiver) gatherTrouble(ctx context.Context) (missing map[segment.ID]bool, status backend.ArchiveStatus) {
 	if len(ar.config.Meta.Catalog().Archives) == 0 {
-		return nil, ""
+		return nil, status
 	}
-	missing = map[segment.ID]bool{}
+	missing, status.UnclaimedBytes = map[segment.ID]bool{}, map[int]int64{}
 	gather(ctx, ar.env, ar.knownMembers(), kindTrouble, func(node topology.NodeID, trouble archiveTrouble) {
 		for _, id := range trouble.Missing {
 			missing[id] = true
 		}
+		maps.Copy(status.UnclaimedBytes, trouble.Unclaimed)
 		if trouble.Failure != "" {
-			failure = max(failure, fmt.Sprintf("node %d cannot use the bucket: %s", node, trouble.Failure))
+			status.Failure = max(status.Failure, fmt.Sprintf("node %d cannot use the bucket: %s", node, trouble.Failure))
 		}
 	})
-	return missing, failure
+	return missing, status
 }
 
 func (ar *archiver) serveSpoiled(context.Context, struct{}) ([]segment.Ref, error) {

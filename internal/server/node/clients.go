@@ -34,8 +34,8 @@ func (a ownAdmin) Segments(ctx context.Context, onlyWeak bool) ([]backend.Segmen
 	return a.node.segments.List(ctx, onlyWeak)
 }
 
-func (a ownAdmin) UnclaimedBytes(ctx context.Context) map[int]int64 {
-	return a.node.segments.UnclaimedBytes(ctx)
+func (a ownAdmin) Archives(ctx context.Context) backend.ArchiveStatus {
+	return a.node.segments.Archives(ctx)
 }
 
 // countingWriter counts the readings that statements save.

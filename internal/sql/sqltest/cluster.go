@@ -352,5 +352,5 @@ func errOneNode() error { return sqlstate.NotSupported("moving data in a cluster
 // Segments implements backend.Admin. Nothing is sealed.
 func (*Cluster) Segments(context.Context, bool) ([]backend.SegmentStatus, error) { return nil, nil }
 
-// UnclaimedBytes implements backend.Admin.
-func (*Cluster) UnclaimedBytes(context.Context) map[int]int64 { return nil }
+// Archives implements backend.Admin.
+func (*Cluster) Archives(context.Context) backend.ArchiveStatus { return backend.ArchiveStatus{} }

@@ -73,16 +73,18 @@ func segments(onlyWeak bool) *View {
 type archiveRow struct {
 	catalog.Archive
 	unclaimed int64
+	problem   string
 }
 
 func listArchives(s Session) (rows []archiveRow, _ error) {
 	if len(s.Catalog().Archives) == 0 {
 		return nil, nil
 	}
-	unclaimed := s.Admin().UnclaimedBytes(s.Context())
+	status := s.Admin().Archives(s.Context())
 	for i, a := range s.Catalog().Archives {
-		rows = append(rows, archiveRow{a, unclaimed[i]})
+		rows = append(rows, archiveRow{Archive: a, unclaimed: status.UnclaimedBytes[i]})
 	}
+	rows[len(rows)-1].problem = status.Failure
 	return rows, nil
 }
 
@@ -92,5 +94,6 @@ func archives() *View {
 		text("place", archiveRow.String),
 		text("state", func(r archiveRow) string { return uses[r.Use] }),
 		count("unclaimed_bytes", func(r archiveRow) int64 { return r.unclaimed }),
+		optional("problem", func(r archiveRow) string { return r.problem }),
 	)
 }

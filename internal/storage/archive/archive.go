@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 	"strings"
 	"sync"
@@ -90,7 +89,7 @@ func (a *Archive) Upload(ctx context.Context, source segment.Source, ref segment
 		return err
 	}
 	// The pieces of a range that has split share their files.
-	if err := verify(ctx, store, ref, pace); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, segment.ErrDamaged) {
+	if err := verify(ctx, store, ref, pace); !IsLoss(err) {
 		return err
 	}
 	if err := store.Put(ctx, ref.ID.String(), &fileReader{source: source, ref: ref, pace: pace}, ref.Bytes); err != nil {

@@ -44,9 +44,14 @@ func (a *Archive) Recheck(ctx context.Context, ref segment.Ref) error {
 }
 
 // CheckEnd reads an object's last frame from the bucket.
-func (a *Archive) CheckEnd(ref segment.Ref) error {
+func (a *Archive) CheckEnd(ctx context.Context, ref segment.Ref) error {
 	offset := (ref.Bytes - 1) / segment.FrameBytes * segment.FrameBytes
-	return a.download(ref, make([]byte, ref.Bytes-offset), offset)
+	return a.readFromBucket(ctx, ref, make([]byte, ref.Bytes-offset), offset)
+}
+
+// IsLoss reports whether a read has found its object missing or damaged. Any other failure says nothing of it.
+func IsLoss(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, segment.ErrDamaged)
 }
 
 // RecheckDamage reads each damaged stretch again, since its object may have been put right or deleted.

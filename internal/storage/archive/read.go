@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"time"
 
 	"shoal/internal/storage/segment"
@@ -145,16 +144,7 @@ func (a *Archive) download(ref segment.Ref, frames []byte, offset int64) (err er
 	try := func(limit time.Duration) error {
 		ctx, cancel := context.WithTimeout(a.life, limit)
 		defer cancel()
-		store, err := a.store(ctx, ref.Bin)
-		if err != nil {
-			return err
-		}
-		body, err := store.Get(ctx, ref.ID.String(), offset, int64(len(frames)))
-		if err != nil {
-			return err
-		}
-		defer body.Close()
-		return readChecked(body, ref, frames, offset)
+		return a.readFromBucket(ctx, ref, frames, offset)
 	}
 	for limit := firstTry; limit < fetchLimit; limit *= 2 {
 		if err = try(limit); !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, segment.ErrDamaged) {
@@ -165,13 +155,26 @@ func (a *Archive) download(ref segment.Ref, frames []byte, offset int64) (err er
 	}
 	a.noteRead(ref, stretch{offset, offset + int64(len(frames))}, err)
 	// One bad object says nothing of the bucket.
-	if err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, segment.ErrDamaged) {
+	if err == nil || IsLoss(err) {
 		a.failure.Store(nil)
 		a.Fetched.Add(int64(len(frames)))
 	} else {
 		a.failure.Store(&readFailure{ref, err})
 	}
 	return err
+}
+
+func (a *Archive) readFromBucket(ctx context.Context, ref segment.Ref, frames []byte, offset int64) error {
+	store, err := a.store(ctx, ref.Bin)
+	if err != nil {
+		return err
+	}
+	body, err := store.Get(ctx, ref.ID.String(), offset, int64(len(frames)))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return readChecked(body, ref, frames, offset)
 }
 
 // Failure says why reads are failing, or is nil.

@@ -8,7 +8,9 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -218,26 +220,56 @@ func (d *download) Close() (err error) {
 	return err
 }
 
+// List sorts the names itself, since not every bucket does.
 func (b *bucket) List(ctx context.Context, dir string) (all []Info, _ error) {
-	var options minio.ListObjectsOptions
-	err := b.retry(ctx, path.Clean(dir), func(key string) error {
-		options.Prefix = strings.TrimPrefix(key+"/", "./")
-		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
-			if object.Err != nil {
-				return object.Err
-			}
+	for token, hasMore := "", true; hasMore; {
+		var page minio.ListBucketV2Result
+		err := b.retry(ctx, path.Clean(dir), func(key string) (err error) {
+			page, err = b.listPage(ctx, strings.TrimPrefix(key+"/", "./"), token)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, object := range page.Contents {
 			if !strings.HasSuffix(object.Key, "/") {
-				options.StartAfter = object.Key
 				all = append(all, Info{path.Join(dir, path.Base(object.Key)), object.Size, object.LastModified})
 			}
 		}
-		// The library ends a list in silence when its context does.
-		return ctx.Err()
-	})
-	if err != nil {
-		return nil, err
+		token, hasMore = page.NextContinuationToken, page.IsTruncated
 	}
-	return all, nil
+	return inOrder(all), nil
+}
+
+// listPage fails if the reply is that to another request. The library's call has no context, so it may be left to end by itself.
+func (b *bucket) listPage(ctx context.Context, prefix, token string) (none minio.ListBucketV2Result, _ error) {
+	if ctx.Err() != nil {
+		return none, ctx.Err()
+	}
+	var page minio.ListBucketV2Result
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		page, err = b.client.ListObjectsV2(b.name, prefix, "", token, "/", 0)
+		done <- err
+	}()
+	select {
+	case <-ctx.Done():
+		return none, ctx.Err()
+	case err := <-done:
+		if err != nil {
+			return none, err
+		}
+	}
+	decoded, _ := url.QueryUnescape(page.Prefix) // Servers differ in whether they encode it.
+	isElsewhere := func(object minio.ObjectInfo) bool { return !strings.HasPrefix(object.Key, prefix) }
+	switch {
+	case page.Prefix != "" && page.Prefix != prefix && decoded != prefix, slices.ContainsFunc(page.Contents, isElsewhere):
+		return none, errors.New("the reply lists another prefix")
+	case page.IsTruncated && page.NextContinuationToken == token:
+		return none, errors.New("the reply repeats a page of the list")
+	}
+	return page, nil
 }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {

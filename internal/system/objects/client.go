@@ -47,7 +47,7 @@ func newClient(env Env, stall func() time.Duration) (*minio.Core, error) {
 		return impatient{connection, stall()}, nil
 	}
 	return minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: keys, Secure: endpoint.Scheme == "https", Transport: transport, MaxRetries: 1,
+		Creds: keys, Secure: endpoint.Scheme == "https", Transport: checkedTransport{transport}, MaxRetries: 1,
 		Region: cmp.Or(env.get("AWS_REGION"), env.get("AWS_DEFAULT_REGION")),
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -72,6 +73,25 @@ func Read(ctx context.Context, s Store, name string) ([]byte, error) {
 	}
 	defer body.Close()
 	return io.ReadAll(body)
+}
+
+// ListTwice returns what either of two lists has. It is for those who act on an object's absence, which one reply cannot prove.
+func ListTwice(ctx context.Context, s Store, dir string) ([]Info, error) {
+	first, err := s.List(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	second, err := s.List(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	return inOrder(append(second, first...)), nil
+}
+
+// inOrder sorts some objects by name, and leaves the first of each name.
+func inOrder(all []Info) []Info {
+	slices.SortStableFunc(all, func(a, b Info) int { return strings.Compare(a.Name, b.Name) })
+	return slices.CompactFunc(all, func(a, b Info) bool { return a.Name == b.Name })
 }
 
 // Doubted returns the objects for which a Delete has sent a request that got no clear answer. That may yet delete a new object of the same name.

@@ -49,7 +49,7 @@ func listManifests(ctx context.Context, store objects.Store) (names []string, ha
 	if err != nil {
 		return nil, false, err
 	}
-	listed, err := store.List(ctx, manifestsDir)
+	listed, err := objects.ListTwice(ctx, store, manifestsDir)
 	for _, info := range append(top, listed...) {
 		if _, timed := namedFor(info.Name); timed || info.Name == oldManifest {
 			names = append(names, info.Name)
@@ -292,6 +292,9 @@ func (d *destination) put(ctx context.Context, name string, data io.ReaderAt, si
 
 // finish makes the backup count.
 func (d *destination) finish(ctx context.Context, manifest *Manifest) error {
+	if len(d.follows) > 0 {
+		manifest.Previous = d.follows[len(d.follows)-1]
+	}
 	manifest.Follows = namedFrom(manifest.TakenAt, d.follows)
 	text, err := json.MarshalIndent(manifest, "", " ")
 	if err != nil {

@@ -59,6 +59,8 @@ type Manifest struct {
 	Revised bool `json:"revised,omitempty"`
 	// Follows has the manifests that were there before this one, and yet are named for its time or a later one.
 	Follows []string `json:"follows,omitempty"`
+	// Previous is the manifest that was the newest before this one.
+	Previous string `json:"previous,omitempty"`
 	// Moment is nil below cluster version 7.
 	Moment *export.Moment `json:"moment,omitempty"`
 	// Copies is set in a later moment of a backup. It says of each table which copy its changes follow.

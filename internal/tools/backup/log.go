@@ -123,7 +123,7 @@ func openLog(ctx context.Context, store objects.Store, base *Manifest) (changeLo
 	if base.Moment == nil {
 		return l, nil
 	}
-	listed, err := store.List(ctx, logDir(base.name))
+	listed, err := objects.ListTwice(ctx, store, logDir(base.name))
 	for _, info := range listed {
 		if f, isOne := parseLogFile(info); isOne {
 			l.files = append(l.files, f)

@@ -104,7 +104,7 @@ func (o Options) chooseMoment(ctx context.Context, store objects.Store, names []
 	isTooLate := !at.IsZero() && chosen.TakenAt.After(at)
 	// A backup is still followed until the next one's log has caught up.
 	for _, name := range slices.Backward(names[:slices.Index(names, chosen.name)+1]) {
-		if files, err := store.List(ctx, logDir(name)); err != nil {
+		if files, err := objects.ListTwice(ctx, store, logDir(name)); err != nil {
 			return moment{}, err
 		} else if len(files) == 0 {
 			continue

@@ -35,7 +35,7 @@ const (
 	waitsQuery = `SELECT node_id AS node, machine, problem,
 			(SELECT 'shoal vouch ' || string_agg(node_id::text, ' ' ORDER BY node_id) FROM shoal.nodes WHERE problem LIKE 'waits for %') AS "unless rolled back run"
 		FROM shoal.nodes WHERE problem LIKE 'waits for %' ORDER BY node_id`
-	// Zones of one region are under 5 ms apart.
+	// Zones of one region are under 5 ms apart. A node of the release before lacks the problem of an archive.
 	warningsQuery = `SELECT format('nodes are up to %s ms apart, and every statement waits for such round trips; keep a cluster in one region',
 				round(max(farthest_peer_ms))) AS warning
 			FROM shoal.nodes WHERE state = 'live' HAVING max(farthest_peer_ms) > 10
@@ -45,7 +45,8 @@ const (
 			WHERE keeper AND zones > 1 GROUP BY zone, total, zones HAVING 2 * count(*) > total
 		UNION ALL SELECT format('%s stay under %s only because another copy of this cluster may need them; if there is none, run SELECT shoal.claim_archive()',
 				pg_size_pretty(unclaimed_bytes), place)
-			FROM shoal.archives WHERE unclaimed_bytes > 0`
+			FROM shoal.archives WHERE unclaimed_bytes > 0
+		UNION ALL SELECT problem FROM (SELECT to_jsonb(a) ->> 'problem' AS problem FROM shoal.archives a) known WHERE problem IS NOT NULL`
 )
 
 // section is a table of the status, with its key in JSON.

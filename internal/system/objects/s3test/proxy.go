@@ -30,6 +30,10 @@ const (
 	StallReply
 	// FlipReply changes a byte of an object that is read.
 	FlipReply
+	// Full answers as a bucket does that has reached its quota.
+	Full
+	// ListNothing answers a list with a sound one that is empty.
+	ListNothing
 )
 
 // Passing lists the faults that cost a client only a retry.
@@ -82,8 +86,15 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	fault := p.choose(request)
 	p.mu.Unlock()
 	time.Sleep(time.Duration(p.Delay.Load()))
-	if fault == Fail {
+	switch {
+	case fault == Fail:
 		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	case fault == Full:
+		http.Error(w, "<Error><Code>QuotaExceeded</Code><Message>The bucket is full.</Message></Error>", http.StatusForbidden)
+		return
+	case fault == ListNothing && request.URL.Query().Has("list-type"):
+		_, _ = io.WriteString(w, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>") // The client may have gone.
 		return
 	}
 	if fault != Drop && fault != Stall && p.forward(w, request, fault) {
