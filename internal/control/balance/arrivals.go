@@ -69,7 +69,7 @@ func (b *Balancer) shunnedLocked() map[topology.NodeID]bool {
 	return nodes
 }
 
-// watchArrivalLocked gives up a learner that makes no progress, whose disk has filled, or that would take the voter of a zone that has returned.
+// watchArrivalLocked gives up a learner that makes no progress, whose disk has filled, that holds up a repair, or that would take the voter of a zone that has returned.
 func (b *Balancer) watchArrivalLocked(ctx context.Context, now time.Duration, r *ledRange, status replica.RangeStatus) {
 	w := &r.arrival
 	i := slices.IndexFunc(status.Members, func(m replica.MemberStatus) bool { return m.Role == topology.Learner && !m.Leaving })
@@ -95,6 +95,10 @@ func (b *Balancer) watchArrivalLocked(ctx context.Context, now time.Duration, r 
 	case replaced.Ready && b.viewLocked().UndoesSpread(status.Range, replaced.Node, learner.Node):
 		b.runLocked(ctx, r, &w.job, retryAfter, func() error {
 			return b.dropLearner(ctx, status.Range, learner.Node, fmt.Sprintf("node %d has returned, and its zone needs the voter", replaced.Node))
+		})
+	case !learner.Complete && replaced.Node != 0 && r.planner.HoldsUpRepair(now, &r.state, replaced.Node, b.viewLocked()):
+		b.runLocked(ctx, r, &w.job, retryAfter, func() error {
+			return b.dropLearner(ctx, status.Range, learner.Node, "the range lacks a voter, whose repair comes first")
 		})
 	case !learner.Complete && b.viewLocked().Overflows(learner.Node, status.Range.ID):
 		b.runLocked(ctx, r, &w.job, retryAfter, func() error { return b.giveUp(ctx, r, status.Range, learner.Node, "its disk is full") })
