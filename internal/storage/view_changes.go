@@ -46,6 +46,10 @@ func (b *batch) EachUncertain(visit func(after, through topology.Stamp)) {
 }
 
 func (b *batch) Changes(table catalog.TableID, after topology.Stamp, visit func(scan.Change) bool) error {
+	return b.ChangesFrom(table, after, scan.Change{}, visit)
+}
+
+func (b *batch) ChangesFrom(table catalog.TableID, after topology.Stamp, first scan.Change, visit func(scan.Change) bool) error {
 	v, index := b.view, &b.group.Log
 	if err := v.checkTable(table); err != nil || !slices.Contains(v.contents.tables, keyspace.LogTable(table)) {
 		return err
@@ -55,6 +59,7 @@ func (b *batch) Changes(table catalog.TableID, after topology.Stamp, visit func(
 		return nil
 	}
 	r := logReader{view: v, prefix: slices.Clip(keyspace.RowPrefix(b.group.Shelf, keyspace.LogTable(table))), after: after, visit: visit}
+	r.firstDevice, r.firstKey = first.Device, changelog.Key(first.Stamp, first.Key)
 	r.overlay = v.contents.rows.Overlay()
 	var err error
 	if r.disk, err = v.newIterator(nil); err != nil {
@@ -65,6 +70,7 @@ func (b *batch) Changes(table catalog.TableID, after topology.Stamp, visit func(
 			index.LearnAll(table, r.survey)
 		}
 	}
+	slices.Sort(devices)
 	for _, device := range devices {
 		if v.span.Contains(device) && r.read(keyRun{append(r.prefix, device...), keyspace.AppendBound(r.prefix, device.Next())}) {
 			index.Learn(table, device, r.survey, v.contents.change)
@@ -87,6 +93,9 @@ type logReader struct {
 	prefix  []byte
 	after   topology.Stamp
 	visit   func(scan.Change) bool
+	// The entries of firstDevice start at firstKey.
+	firstDevice keys.Key
+	firstKey    string
 
 	survey changelog.Survey
 	// partial says that survey lacks some entries.
@@ -121,6 +130,9 @@ func (r *logReader) step(id keyspace.RowID, chain []byte) (seek []byte, _ error)
 	switch {
 	case err != nil:
 		return nil, err
+	case stamp != changelog.Pending && id.Device == r.firstDevice && id.Key < r.firstKey:
+		r.partial = true
+		return append(append(r.prefix, id.Device...), r.firstKey...), nil
 	case stamp != changelog.Pending && stamp <= r.after:
 		return append(append(r.prefix, id.Device...), changelog.Key(r.after+1, "")...), nil
 	}

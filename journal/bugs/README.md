@@ -31,6 +31,15 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A bucket's replies were believed](a-buckets-replies-were-believed.md)
 - [The last copies of a missing object were deleted](last-copies-of-a-missing-object-were-deleted.md)
 - [A full bucket was never emptied](a-full-bucket-was-never-emptied.md)
+- [A restored moment showed other texts](a-restored-moment-showed-other-texts.md)
+- [A restored moment lacked the history that a longer retention had let in](a-restored-moment-lacked-older-history.md)
+- [Two followers spoiled each other's moments](two-followers-spoiled-each-others-moments.md)
+- [A follower mixed two histories](a-follower-mixed-two-histories.md)
+- [A NULL spoiled every backup](a-null-spoiled-every-backup.md)
+- [A follower never caught up](a-follower-never-caught-up.md)
+- [Restoring one table lost or refused what stood around it](restoring-a-table-lost-or-refused-things.md)
+- [Four faults around a restore](a-restore-took-the-wrong-time-or-release.md)
+- [A repair waited for a move](a-repair-waited-for-a-move.md)
 
 ## Connectors and imports
 

@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/sql/feed"
 	"shoal/internal/storage/export"
 	"shoal/internal/storage/rowtxn"
@@ -19,6 +20,8 @@ import (
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
+	"shoal/internal/values/wire"
 )
 
 // Moment returns that of the transaction's snapshot, without its accounts.
@@ -28,6 +31,9 @@ func (s Source) Moment() (export.Moment, error) {
 		return export.Moment{}, err
 	}
 	c, moment := snapshot.Catalog, export.Moment{Cluster: s.Cluster, Stamp: snapshot.Stamp}
+	if c.ClusterVersion >= version.V8 {
+		moment.Version = c.ClusterVersion
+	}
 	for _, name := range slices.Sorted(maps.Keys(c.Tables)) {
 		table := c.Tables[name]
 		logged := export.LoggedTable{Name: name, ID: table.ID, Layout: layoutOf(table), From: catalog.NoCutoff, Closed: slices.Contains(c.Restoring, table.ID)}
@@ -79,8 +85,40 @@ func (s Source) Log(ctx context.Context, name, position string) ([]byte, error) 
 	if err != nil || !isGood {
 		return nil, err
 	}
-	w := logWriter{table: f.Table, page: export.AppendLogHead(nil, f.Format(page.End), page.End.Stamp < snapshot.Stamp)}
-	for _, c := range page.Changes {
+	return appendChanges(export.AppendLogHead(nil, f.Format(page.End), page.End.Stamp < snapshot.Stamp), table, page.Changes)
+}
+
+// Changes returns the page of an export.LogCursor. It is empty if the position has ended, or the table has other columns by now.
+func (s Source) Changes(ctx context.Context, encoded []byte) ([]byte, error) {
+	in := wire.NewReader(encoded)
+	cursor := export.ReadLogCursor(&in)
+	if in.End() != nil || cursor.Span != (keys.Span{}) && cursor.Span.Empty() {
+		return nil, sqlstate.Errorf(pgerrcode.InvalidParameterValue, "that is no cursor of a table's changes")
+	}
+	snapshot, err := s.Reader.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	table := snapshot.Catalog.TableByID(cursor.Table)
+	if table == nil || table.Feed.Backup == 0 || layoutOf(table) != cursor.Layout {
+		return nil, nil
+	}
+	left := feed.Remainder{Span: cursor.Span, Stamp: cursor.Stamp, Key: cursor.Key}
+	page, isGood, err := feed.Of(snapshot.Catalog, table, nil).Sweep(ctx, s.Reader, snapshot, cursor.Position, cursor.Through, left)
+	if err != nil || !isGood {
+		return nil, err
+	}
+	var rest []export.LogCursor
+	for _, left := range page.Rest {
+		cursor.Span, cursor.Stamp, cursor.Key = left.Span, left.Stamp, left.Key
+		rest = append(rest, cursor)
+	}
+	return appendChanges(export.AppendSweptHead(nil, rest), table, page.Changes)
+}
+
+func appendChanges(head []byte, table *catalog.Table, changes []scan.Change) ([]byte, error) {
+	w := logWriter{table: table, page: head}
+	for _, c := range changes {
 		if err := cmp.Or(w.add(c.Device, export.Change{Stamp: c.Stamp, Went: true, Data: c.Old}), w.add(c.Device, export.Change{Stamp: c.Stamp, Data: c.New})); err != nil {
 			return nil, err
 		}

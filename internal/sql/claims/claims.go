@@ -8,7 +8,6 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -66,7 +65,7 @@ func (l List) Share(ctx context.Context, w backend.Writer, offered Page) (Page, 
 		text, _ := json.Marshal(offered.Claims)
 		entry := row(offered.Next)
 		entry.New = []types.Value{types.NewInt(0), types.NewText(string(text))}
-		if taken, err := conflictsOf(ctx, w, entry); err != nil || taken == nil {
+		if taken, err := backend.SaveUnlessConflicts(ctx, w, entry); err != nil || taken == nil {
 			return Page{offered.Next + 1, offered.Claims}, err
 		}
 	}
@@ -76,7 +75,7 @@ func (l List) Share(ctx context.Context, w backend.Writer, offered Page) (Page, 
 		probes[i] = row(offered.Next + uint64(i))
 		probes[i].Old = []types.Value{types.NewInt(-1), types.Null()}
 	}
-	found, err := conflictsOf(ctx, w, probes...)
+	found, err := backend.SaveUnlessConflicts(ctx, w, probes...)
 	shared := Page{Next: offered.Next}
 	for i := 0; i < len(found) && found[i].Mutation == i && len(found[i].Newest) > 1; i++ {
 		var claims []Claim
@@ -86,19 +85,6 @@ func (l List) Share(ctx context.Context, w backend.Writer, offered Page) (Page, 
 		shared = Page{shared.Next + 1, append(shared.Claims, claims...)}
 	}
 	return shared, err
-}
-
-// conflictsOf saves some mutations, or returns the rows that are in their way.
-func conflictsOf(ctx context.Context, w backend.Writer, mutations ...backend.Mutation) ([]backend.Conflict, error) {
-	_, err := w.Save(ctx, mutations, backend.Author{})
-	conflict, isConflict := errors.AsType[*backend.ConflictError](err)
-	if !isConflict {
-		return nil, err
-	}
-	if backend.TimesheetOf(ctx).EndContest(); conflict.GiveUp != nil {
-		conflict.GiveUp()
-	}
-	return conflict.Conflicts, nil
 }
 
 // read returns all of a list.

@@ -113,11 +113,13 @@ func (e *editor) column(node *pg.ColumnDef) (c catalog.Column, isKey bool, err e
 		return c, false, sqlstate.NotSupported("collation %q", names[len(names)-1])
 	}
 	var value *pg.Constraint
-	notNull := false
+	var notNull, nullable bool
 	typeName, sequence := serial(node.TypeName)
 	for _, item := range node.Constraints {
 		switch constraint := item.GetConstraint(); constraint.Contype {
-		case pg.ConstrType_CONSTR_NULL, pg.ConstrType_CONSTR_CHECK, pg.ConstrType_CONSTR_UNIQUE, pg.ConstrType_CONSTR_FOREIGN, pg.ConstrType_CONSTR_ATTR_DEFERRABLE,
+		case pg.ConstrType_CONSTR_NULL:
+			nullable = true
+		case pg.ConstrType_CONSTR_CHECK, pg.ConstrType_CONSTR_UNIQUE, pg.ConstrType_CONSTR_FOREIGN, pg.ConstrType_CONSTR_ATTR_DEFERRABLE,
 			pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_DEFERRED, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
 		case pg.ConstrType_CONSTR_NOTNULL:
 			notNull = true
@@ -134,7 +136,7 @@ func (e *editor) column(node *pg.ColumnDef) (c catalog.Column, isKey bool, err e
 		}
 	}
 	c, err = bind.Column(e.catalog, e.Source, node, typeName, value, e.Evaluate)
-	c.NotNull, c.Sequence = notNull || sequence != nil, sequence
+	c.NotNull, c.Sequence = notNull || sequence != nil && !nullable, sequence
 	return c, isKey, cmp.Or(err, checkSequence(c))
 }
 

@@ -76,7 +76,7 @@ func NewExecutor() *Executor {
 func (e *Executor) Execute(ctx context.Context, encoded, args []byte, views []scan.View, out []byte) (result []byte, resume keys.Key, err error) {
 	defer recoverBug(&err)
 	if feed.IsFragment(encoded) {
-		result, err = feed.Execute(args, views, out)
+		result, err = feed.Execute(encoded, args, views, out)
 		return result, keys.Max, err
 	}
 	f, err := e.lookup(encoded)

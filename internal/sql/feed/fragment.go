@@ -18,7 +18,9 @@ import (
 var fragment = []byte{0, 1}
 
 // IsFragment reports whether Execute is what runs a read's fragment. Its results combine by being joined.
-func IsFragment(encoded []byte) bool { return bytes.Equal(encoded, fragment) }
+func IsFragment(encoded []byte) bool {
+	return bytes.Equal(encoded, fragment) || bytes.Equal(encoded, sweepFragment)
+}
 
 // place orders all the changes of a table. One with no device comes before the changes of its stamp.
 type place struct {
@@ -46,12 +48,21 @@ type excerpt struct {
 	table     catalog.TableID
 	from, end place
 	room      int
+	// byDevice orders the places by their devices first.
+	byDevice bool
 	// readAt is the oldest snapshot from which a reader's position is.
 	readAt topology.Stamp
 
 	changes []scan.Change
 	bytes   int
 	doubts  doubts
+}
+
+func (e *excerpt) compare(a, b place) int {
+	if e.byDevice && a.device != b.device {
+		return cmp.Compare(a.device, b.device)
+	}
+	return a.compare(b)
 }
 
 // doubt says that a read at a stamp up to through may have missed a change that has the stamp first.
@@ -97,10 +108,10 @@ func sizeOf(c *scan.Change) int {
 // add copies a change, if it is wanted. It reports whether any later one may be.
 func (e *excerpt) add(c scan.Change) (wantsLater bool) {
 	at := placeOf(&c)
-	if at.compare(e.end) >= 0 {
+	if e.compare(at, e.end) >= 0 {
 		return false
 	}
-	if at.compare(e.from) >= 0 {
+	if e.compare(at, e.from) >= 0 {
 		c.Old, c.New = bytes.Clone(c.Old), bytes.Clone(c.New)
 		e.changes, e.bytes = append(e.changes, c), e.bytes+sizeOf(&c)
 		if e.bytes > 2*e.room {
@@ -112,12 +123,12 @@ func (e *excerpt) add(c scan.Change) (wantsLater bool) {
 
 // trim leaves the first changes in order, once each. It keeps one even if there is no room for that.
 func (e *excerpt) trim() {
-	order := func(a, b scan.Change) int { return placeOf(&a).compare(placeOf(&b)) }
+	order := func(a, b scan.Change) int { return e.compare(placeOf(&a), placeOf(&b)) }
 	slices.SortFunc(e.changes, order)
 	e.changes, e.bytes = slices.CompactFunc(e.changes, func(a, b scan.Change) bool { return order(a, b) == 0 }), 0
 	for i := range e.changes {
-		if at := placeOf(&e.changes[i]); at.compare(e.end) >= 0 || e.bytes >= e.room {
-			if at.compare(e.end) < 0 {
+		if at := placeOf(&e.changes[i]); e.compare(at, e.end) >= 0 || e.bytes >= e.room {
+			if e.compare(at, e.end) < 0 {
 				e.end = at
 			}
 			e.changes = slices.Delete(e.changes, i, len(e.changes))
@@ -152,7 +163,7 @@ func (e *excerpt) merge(results []byte) error {
 		for range in.Count() {
 			e.doubts = e.doubts.with(doubt{topology.Stamp(in.Uint()), topology.Stamp(in.Uint())})
 		}
-		if end := readPlace(&in); end.compare(e.end) < 0 {
+		if end := readPlace(&in); e.compare(end, e.end) < 0 {
 			e.end = end
 		}
 		for range in.Count() {
@@ -165,22 +176,21 @@ func (e *excerpt) merge(results []byte) error {
 
 var errNoLog = errors.New("this store keeps no log of changes")
 
-// Execute is scan.Executor's for the fragment that reads a feed. It covers all its views.
-func Execute(args []byte, views []scan.View, out []byte) ([]byte, error) {
+// Execute is scan.Executor's for the fragments that read a feed. It covers all its views.
+func Execute(encoded, args []byte, views []scan.View, out []byte) ([]byte, error) {
+	if bytes.Equal(encoded, sweepFragment) {
+		return executeSweep(args, views, out)
+	}
 	in := wire.NewReader(args)
 	e := excerpt{table: catalog.TableID(in.Uint()), from: readPlace(&in), end: readPlace(&in), room: int(in.Uint()), readAt: topology.Stamp(in.Uint())}
 	if err := in.End(); err != nil {
 		return nil, err
 	}
-	scan.Narrow(views, scan.TableScope{Table: e.table, Cutoff: catalog.NoCutoff})
+	narrow(views, e.table)
 	add := e.add
 	for _, view := range views {
-		err := view.Batches(func(batch scan.Batch) error {
-			logged, ok := batch.(scan.ChangeBatch)
-			if !ok {
-				return errNoLog
-			}
-			return cmp.Or(e.findDoubts(logged), logged.Changes(e.table, e.from.stamp-1, add))
+		err := eachLog(view, func(log scan.ChangeBatch) error {
+			return cmp.Or(e.findDoubts(log), log.Changes(e.table, e.from.stamp-1, add))
 		})
 		if err != nil {
 			return nil, err
@@ -188,4 +198,19 @@ func Execute(args []byte, views []scan.View, out []byte) ([]byte, error) {
 	}
 	e.trim()
 	return e.appendResult(out), nil
+}
+
+// narrow says what a read of a table's log needs of some views.
+func narrow(views []scan.View, table catalog.TableID) {
+	scan.Narrow(views, scan.TableScope{Table: table, Cutoff: catalog.NoCutoff})
+}
+
+func eachLog(view scan.View, visit func(scan.ChangeBatch) error) error {
+	return view.Batches(func(batch scan.Batch) error {
+		log, ok := batch.(scan.ChangeBatch)
+		if !ok {
+			return errNoLog
+		}
+		return visit(log)
+	})
 }

@@ -44,14 +44,21 @@ func (f Feed) Read(ctx context.Context, reader backend.Reader, snapshot backend.
 
 // Resume is Read from the text of a position. It reports false if that has ended, which is then no error.
 func (f Feed) Resume(ctx context.Context, reader backend.Reader, snapshot backend.Snapshot, position string) (_ Page, isGood bool, _ error) {
-	after, err := f.Parse(position)
-	if sqlstate.Is(err, sqlstate.SnapshotTooOld) || err == nil && f.check(snapshot.Catalog, after.Stamp) != nil {
-		return Page{}, false, nil
-	} else if err != nil {
+	after, isGood, err := f.parseIfGood(snapshot.Catalog, position)
+	if !isGood {
 		return Page{}, false, err
 	}
 	page, err := f.read(ctx, reader, snapshot, after)
 	return page, !page.doubts.touch(after), err
+}
+
+// parseIfGood reports false if a position has ended in a snapshot's catalog, which is then no error.
+func (f Feed) parseIfGood(c *catalog.Catalog, position string) (_ Position, isGood bool, _ error) {
+	after, err := f.Parse(position)
+	if sqlstate.Is(err, sqlstate.SnapshotTooOld) || err == nil && f.check(c, after.Stamp) != nil {
+		return after, false, nil
+	}
+	return after, err == nil, err
 }
 
 // read leaves the page's doubts to its caller.

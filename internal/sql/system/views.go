@@ -107,7 +107,8 @@ var views = sync.OnceValue(func() map[string]*View {
 	all := map[string]*View{
 		StatementsView: statementTotals(), "slow_statements": slowStatements(),
 		ActivityView: sessions(), "sequences": sequences(), "cluster": cluster(), "segments": segments(false), "weak_segments": segments(true), "archives": archives(),
-		"ranges": ranges(), "nodes": nodes(), "events": events(), "refused_lines": refusedLines(), "audit_log": auditLog(), "definitions": definitions(), "retention": retentions(), "corrections": corrections(),
+		"followed_backups": followedBackups(),
+		"ranges":           ranges(), "nodes": nodes(), "events": events(), "refused_lines": refusedLines(), "audit_log": auditLog(), "definitions": definitions(), "retention": retentions(), "corrections": corrections(),
 		"users": users(), "tokens": tokens(), "tag_maps": tagMaps(), "rollups": rollups(), "refreshed_views": refreshedViews(),
 	}
 	for _, name := range []string{ActivityView, "sequences", "cluster", "nodes", "definitions", "retention", "rollups", StatementsView, "slow_statements"} {

@@ -2,6 +2,7 @@ package export
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -86,6 +87,9 @@ func (p *Page) Apply(files segment.Files, changes []*Changes) error {
 			}
 		}
 		s.giveCodes(c)
+		if err := s.checkTexts(); err != nil {
+			return err
+		}
 		times, values = times[:0], values[:0]
 		for k, reading := range c.Came {
 			if k > 0 && reading.Time == times[k-1] {
@@ -98,8 +102,11 @@ func (p *Page) Apply(files segment.Files, changes []*Changes) error {
 	return nil
 }
 
+// ErrMisfit says that some changes cannot have followed the copy to which they are applied.
+var ErrMisfit = errors.New("the changes do not fit the backup")
+
 func errMisfit(s *Sensor, time int64) error {
-	return fmt.Errorf("the changes of the sensor %q of %s do not fit its reading at %d", s.Name, s.Device, time)
+	return fmt.Errorf("%w: the sensor %q of %s has another reading at %d", ErrMisfit, s.Name, s.Device, time)
 }
 
 // remove takes out the readings that went, and bars each stretch of deleted times in which none is left.
@@ -177,6 +184,8 @@ func (s *Sensor) giveCodes(c *Changes) {
 	if len(s.Texts) > 0 {
 		open.First = s.Texts[0].First + int64(len(s.Texts[0].List))
 	}
+	// Erasing texts leaves an empty dictionary, whose place the new one takes.
+	s.Texts = slices.DeleteFunc(s.Texts, func(t Texts) bool { return t.First == open.First })
 	slices.Reverse(s.Texts)
 	codes := map[float64]float64{}
 	for i, r := range c.Came {
@@ -190,4 +199,14 @@ func (s *Sensor) giveCodes(c *Changes) {
 	}
 	s.Texts = append(s.Texts, Texts{open.First, open.Texts, math.MaxInt64})
 	slices.Reverse(s.Texts)
+}
+
+// checkTexts fails unless the dictionaries are newest first, and share no code. A cluster stores each under its first.
+func (s *Sensor) checkTexts() error {
+	for i := 1; i < len(s.Texts); i++ {
+		if older := s.Texts[i]; older.First+int64(max(len(older.List), 1)) > s.Texts[i-1].First {
+			return fmt.Errorf("%w: the sensor %q of %s has two texts for the code %d", ErrMisfit, s.Name, s.Device, s.Texts[i-1].First)
+		}
+	}
+	return nil
 }

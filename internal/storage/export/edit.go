@@ -88,6 +88,29 @@ func (p *Page) Narrow(files segment.Files, window scan.Window) error {
 	return nil
 }
 
+// Widen lets the page take readings from an earlier time on. It shows no more than it did, whatever its segments have before From.
+func (p *Page) Widen(from int64) error {
+	if from >= p.From {
+		return nil
+	}
+	var encoder block.Encoder
+	hidden := corrections.DeadTimes{{From: corrections.Earliest, To: p.From - 1}}
+	for i := range p.Sensors {
+		s := &p.Sensors[i]
+		for k, l := range s.Layers {
+			hasHidden := func(part segment.Part) bool { return part.Window.From < p.From && part.Span.Contains(s.Device) }
+			if slices.ContainsFunc(p.Segments, hasHidden) || slices.ContainsFunc(p.Layered, hasHidden) {
+				s.Layers[k].Deleted = slices.Concat(hidden, l.Deleted).Joined()
+			}
+		}
+		if err := s.keepUnsealed(scan.Window{From: p.From, To: corrections.EveryTime.To}, nil, &encoder); err != nil {
+			return err
+		}
+	}
+	p.From = from
+	return nil
+}
+
 // keepUnsealed leaves of those readings only the ones in a window that are not dead.
 func (s *Sensor) keepUnsealed(window scan.Window, dead corrections.DeadTimes, encoder *block.Encoder) error {
 	all, err := unsealedStreams(s, window)

@@ -1,8 +1,12 @@
 package export
 
 import (
+	"time"
+
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 	"shoal/internal/values/wire"
 )
 
@@ -13,6 +17,8 @@ type Moment struct {
 	Tables  []LoggedTable  `json:"tables"`
 	// Accounts is a digest of the users and tokens.
 	Accounts string `json:"accounts"`
+	// Version is the cluster's, from 8 on.
+	Version version.Cluster `json:"version,omitempty"`
 }
 
 // LoggedTable is one of a moment's.
@@ -27,6 +33,52 @@ type LoggedTable struct {
 	Closed bool `json:"closed,omitempty"`
 	// From is the time of the oldest reading that counts, or of the arrival of the oldest rejected one.
 	From int64 `json:"from"`
+}
+
+// Mark is what a following backup leaves in its cluster after a moment.
+type Mark struct {
+	Follower string         `json:"follower"`
+	Stamp    topology.Stamp `json:"stamp"`
+	// Place has the moments up to the time Saved.
+	Place string    `json:"place"`
+	Saved time.Time `json:"saved"`
+}
+
+// LogCursor stands for some of a table's changes after a position, and up to a stamp. It is of use on any node, in any later snapshot.
+type LogCursor struct {
+	Table            catalog.TableID
+	Layout, Position string
+	Through          topology.Stamp
+	// Span is zero for all devices. The changes of its first start at Stamp and Key.
+	Span  keys.Span
+	Stamp topology.Stamp
+	Key   string
+}
+
+// Append encodes the cursor.
+func (c LogCursor) Append(dst []byte) []byte {
+	dst = wire.AppendUint(wire.AppendBytes(wire.AppendBytes(wire.AppendUint(dst, c.Table), c.Layout), c.Position), c.Through)
+	return wire.AppendBytes(wire.AppendUint(keys.AppendSpan(dst, c.Span), c.Stamp), c.Key)
+}
+
+// ReadLogCursor undoes LogCursor.Append.
+func ReadLogCursor(in *wire.Reader) LogCursor {
+	return LogCursor{catalog.TableID(in.Uint()), in.Text(), in.Text(), topology.Stamp(in.Uint()), keys.ReadSpan(in), topology.Stamp(in.Uint()), in.Text()}
+}
+
+// AppendSweptHead starts the page of a cursor, with the cursors for all that it lacks. Its changes follow.
+func AppendSweptHead(dst []byte, rest []LogCursor) []byte {
+	dst = wire.AppendUint(dst, len(rest))
+	for _, c := range rest {
+		dst = c.Append(dst)
+	}
+	return dst
+}
+
+// ReadSweptHead undoes AppendSweptHead.
+func ReadSweptHead(page []byte) (rest []LogCursor, changes []byte, _ error) {
+	in := wire.NewReader(page)
+	return readList(&in, ReadLogCursor), in.Take(in.Len()), in.Err()
 }
 
 // A page of a log is the position that follows it, whether the snapshot has more, and then its changes.

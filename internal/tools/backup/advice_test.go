@@ -19,7 +19,10 @@ func TestTheAdviceOfARefusedRestoreLeavesViewsOnTheRestoredData(t *testing.T) {
 	for _, test := range []struct{ table, setup, damage, renaming string }{
 		{"orders", "CREATE TABLE orders (id int PRIMARY KEY, n int); INSERT INTO orders VALUES (1, 1); CREATE VIEW report AS SELECT sum(n) FROM orders", "UPDATE orders SET n = 9", ""},
 		{"readings", "CREATE VIEW report AS SELECT sum(value) FROM readings", "INSERT INTO readings VALUES ('p', 'l', 'd', 'junk', now(), 8)", ""},
-		{"readings", rollup + "CREATE VIEW report AS SELECT (sum(sum) + (SELECT sum(value) FROM readings)) / 2 AS sum FROM daily", "INSERT INTO readings VALUES ('p', 'l', 'd', 'junk', now(), 8)",
+		{"readings", rollup + "CREATE VIEW report AS SELECT (sum(sum) + (SELECT sum(value) FROM readings)) / 2 AS sum FROM daily", "INSERT INTO readings VALUES ('p', 'l', 'd', 'junk', now(), 8)", ""},
+		// The backup lacks one of the roll-ups.
+		{"readings", rollup + "CREATE VIEW report AS SELECT (sum(sum) + (SELECT sum(value) FROM readings)) / 2 AS sum FROM daily",
+			strings.Replace(rollup, "daily", "later", 1) + "INSERT INTO readings VALUES ('p', 'l', 'd', 'junk', now(), 8)",
 			"ALTER MATERIALIZED VIEW daily RENAME TO old_daily; ALTER TABLE readings RENAME TO old_readings"},
 	} {
 		c := nodetest.Start(t, 1)

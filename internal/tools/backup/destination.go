@@ -110,30 +110,43 @@ func readManifest(ctx context.Context, store objects.Store, name string) (*Manif
 	if err != nil {
 		return nil, fmt.Errorf("a backup's manifest cannot be used: %w", err)
 	}
+	manifest.Definitions = slices.DeleteFunc(manifest.Definitions, func(d client.Definition) bool { return d == needsRevised })
 	return manifest, checkKinds(manifest.Definitions)
 }
 
-// choose returns the newest backup, or the newest from no later than At.
-func (o Options) choose(ctx context.Context, store objects.Store, manifests []string) (chosen *Manifest, _ error) {
+// choose returns the newest backup, or the newest up to Moment. One after that and up to At serves only if there is no other,
+// or if those are within a second, to which the time of a backup is cut when it is shown.
+func (o Options) choose(ctx context.Context, store objects.Store, manifests []string) (chosen *Manifest, err error) {
 	if o.At.IsZero() {
 		return readManifest(ctx, store, manifests[len(manifests)-1])
 	}
+	if !o.Moment.IsZero() && o.At.Sub(o.Moment) > time.Second {
+		chosen, err = newestUpTo(ctx, store, manifests, o.Moment)
+	}
+	if chosen == nil && err == nil {
+		chosen, err = newestUpTo(ctx, store, manifests, o.At)
+	}
+	if chosen == nil && err == nil {
+		err = fmt.Errorf("%s has no backup from %s or earlier; see shoal backup list", store, o.At.UTC().Format(time.RFC3339))
+	}
+	return chosen, err
+}
+
+// newestUpTo returns nil if there is no backup from a time or earlier.
+func newestUpTo(ctx context.Context, store objects.Store, manifests []string, at time.Time) (chosen *Manifest, _ error) {
 	for _, name := range slices.Backward(manifests) {
 		named, _ := namedFor(name)
 		if chosen != nil && !named.After(chosen.TakenAt) {
 			break
 		}
 		manifest, err := readManifest(ctx, store, name)
-		if err != nil && !named.After(o.At) {
+		if err != nil && !named.After(at) {
 			return nil, err
-		} else if err == nil && !manifest.TakenAt.After(o.At) && (chosen == nil || manifest.TakenAt.After(chosen.TakenAt)) {
+		} else if err == nil && !manifest.TakenAt.After(at) && (chosen == nil || manifest.TakenAt.After(chosen.TakenAt)) {
 			chosen = manifest
 		}
 	}
-	if chosen != nil {
-		return chosen, nil
-	}
-	return nil, fmt.Errorf("%s has no backup from %s or earlier; see shoal backup list", store, o.At.UTC().Format(time.RFC3339))
+	return chosen, nil
 }
 
 // List visits the backups at an address, oldest first. It goes on past a manifest that cannot be read, and then fails.
@@ -245,10 +258,8 @@ func (d *destination) claim(ctx context.Context, target client.Target, takeOver 
 			continue
 		}
 		isOwn := newest.Cluster == "" || newest.Cluster == d.cluster
-		if isOwn && newest.Noted {
-			err = target.Retry(ctx, 0, func(connection *pgx.Conn) error {
-				return connection.QueryRow(ctx, "SELECT shoal.owns_backup($1)", newest.TakenAt).Scan(&isOwn)
-			})
+		if isOwn {
+			isOwn, err = ownsBackup(ctx, target, newest)
 		}
 		if !isOwn && err == nil {
 			return fmt.Errorf("the newest backup in %s is %w", d.store, errForeign)
@@ -256,6 +267,17 @@ func (d *destination) claim(ctx context.Context, target client.Target, takeOver 
 		return err
 	}
 	return err
+}
+
+// ownsBackup reports false if the cluster is a copy from before a backup.
+func ownsBackup(ctx context.Context, target client.Target, m *Manifest) (isOwn bool, _ error) {
+	if !m.Noted {
+		return true, nil
+	}
+	err := target.Retry(ctx, 0, func(connection *pgx.Conn) error {
+		return connection.QueryRow(ctx, "SELECT shoal.owns_backup($1)", m.TakenAt).Scan(&isOwn)
+	})
+	return isOwn, err
 }
 
 func (d *destination) has(name string, size int64) bool {
@@ -296,14 +318,13 @@ func (d *destination) finish(ctx context.Context, manifest *Manifest) error {
 		manifest.Previous = d.follows[len(d.follows)-1]
 	}
 	manifest.Follows = namedFrom(manifest.TakenAt, d.follows)
-	text, err := json.MarshalIndent(manifest, "", " ")
+	text, err := manifest.encode()
 	if err != nil {
 		return err
 	}
 	if err := objects.Sync(d.store, partsDir, segmentsDir); err != nil {
 		return err
 	}
-	text = durable.File{Version: format}.Encode(text)
 	manifest.Added = d.added.Load() + int64(len(text))
 	named := manifest.TakenAt
 	if len(manifest.Follows) > 0 {

@@ -53,6 +53,7 @@ func (o Options) newExcerpt(ctx context.Context, target client.Target, m *Manife
 // rename gives the excerpt the definitions of a plain table, with no options, rules, grants or roll-ups.
 func (e *excerpt) rename(definitions []client.Definition) error {
 	kinds := tableKinds{}
+	e.definitions = nil
 	for _, d := range definitions {
 		if isTable(d) && d.Kind != client.FrozenTable {
 			kinds[d.Name] = d.Kind
@@ -142,6 +143,10 @@ func (e *excerpt) chooseRows(ctx context.Context, connection *pgx.Conn, rows []b
 
 // take makes the manifest that of the new table.
 func (e *excerpt) take(ctx context.Context, store *staging, m *Manifest) (err error) {
+	// The rows may have changed their table's definition.
+	if err := e.rename(m.Definitions); err != nil {
+		return err
+	}
 	link := client.Link{Target: e.target}
 	defer link.Close()
 	if ctx = client.Reached(ctx); e.readings != nil {
@@ -152,7 +157,7 @@ func (e *excerpt) take(ctx context.Context, store *staging, m *Manifest) (err er
 	for i := range m.Parts {
 		m.Parts[i].Table = e.as
 	}
-	m.Definitions, m.Extended = e.definitions, true
+	m.Definitions, m.Extended, m.loosened = e.definitions, true, nil
 	return err
 }
 

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -99,4 +100,29 @@ func TestAMistakenDeleteIsUndoneFromAnExcerptOfTheMomentBefore(t *testing.T) {
 	_, restored := restoreAt(t, f.dir, f.mark())
 	queries = append(queries, "TABLE undo_readings", "TABLE undo_work_orders")
 	expectAnswers(t, restored, queries, answers(t, c, queries))
+}
+
+func TestTheManualsStepsPutBackOnlyWhatIsMissing(t *testing.T) {
+	t.Parallel()
+	page, err := os.ReadFile("../../../docs/operate/undo.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, steps, _ := strings.Cut(string(page), "```sql\n")
+	steps, _, _ = strings.Cut(steps, "```")
+	source := nodetest.Start(t, 1)
+	c := source.Connect(0)
+	mustRun(t, c, "INSERT INTO readings SELECT 'p', 'l', unnest(ARRAY['deleted', 'corrected']), 's', '2026-02-27 10:00Z', 1")
+	dir := backUp(t, source)
+	mustRun(t, c, "DELETE FROM readings WHERE device = 'deleted'", "ALTER TABLE readings SET (late_readings = 'store')",
+		"INSERT INTO readings VALUES ('p', 'l', 'corrected', 's', '2026-02-27 10:00Z', 2) ON CONFLICT (plant, line, device, sensor, ts) DO UPDATE SET value = excluded.value")
+	for table, as := range map[string]string{"readings": "lost_readings", "work_orders": "lost_orders"} {
+		if _, err := backup.Restore(t.Context(), client.Target{source.SQLURL(0)}, dir, backup.Options{Tables: []string{table}, As: as}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	mustRun(t, c, strings.Split(steps, ";")...)
+	if got := valueOf(t, c, "SELECT string_agg(device || '=' || value, ' ' ORDER BY device) FROM readings"); got != "corrected=2 deleted=1" {
+		t.Errorf("the readings are %s", got)
+	}
 }

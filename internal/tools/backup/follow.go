@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"shoal/internal/system/wait"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/version"
 )
 
 const (
@@ -32,12 +34,55 @@ type Follower struct {
 	// Every is how long it follows one backup, before it takes the next.
 	Every time.Duration
 	// These may be nil, and may be called at once. BackedUp is told of each backup that it takes, Saved of each moment that a
-	// restore can now reach, and Troubled of each failure that it will try to get over.
+	// restore can now reach, and Troubled of each failure that it will try to get over. Lagging is told every few seconds how old the last such moment is.
 	BackedUp func(*Manifest)
 	Saved    func(time.Time)
 	Troubled func(error)
+	Lagging  func(time.Duration)
 
-	store objects.Store
+	store    objects.Store
+	progress *progress
+}
+
+// progress is shared by the followings of all backups.
+type progress struct {
+	// reached is the time of the newest moment or backup that is saved, in Unix microseconds.
+	reached atomic.Int64
+	// sampled is the newest moment's.
+	sampled atomic.Pointer[sample]
+}
+
+// sample is what a moment tells of its cluster, and when that was.
+type sample struct {
+	clusterTime, ownTime time.Time
+	version              version.Cluster
+}
+
+// since returns the time that has passed by the cluster's clock, or 0 if that is not known yet.
+func (p *progress) since(then time.Time) time.Duration {
+	if s := p.sampled.Load(); s != nil {
+		return s.clusterTime.Sub(then) + time.Since(s.ownTime)
+	}
+	return 0
+}
+
+func (p *progress) noteSample(m *Manifest) {
+	p.sampled.Store(&sample{m.TakenAt, time.Now(), m.Moment.Version})
+}
+
+func (p *progress) noteSaved(at time.Time) {
+	for old := p.reached.Load(); old < at.UnixMicro() && !p.reached.CompareAndSwap(old, at.UnixMicro()); {
+		old = p.reached.Load()
+	}
+}
+
+// reportLag runs until ctx ends.
+func (f *Follower) reportLag(ctx context.Context) {
+	for f.Lagging != nil && wait.Sleep(ctx, lookEvery) {
+		if reached := f.progress.reached.Load(); reached != 0 {
+			f.Lagging(f.progress.since(time.UnixMicro(reached)))
+		}
+	}
 }
 
 // isFinal reports whether only an operator can end a failure.
@@ -63,6 +108,8 @@ func (f *Follower) run(ctx context.Context) error {
 	var all sync.WaitGroup
 	defer all.Wait()
 	defer stop(nil)
+	f.progress = new(progress)
+	all.Go(func() { f.reportLag(ctx) })
 	var current *following
 	var failed time.Time
 	for {
@@ -81,6 +128,7 @@ func (f *Follower) run(ctx context.Context) error {
 			f.trouble(err)
 		case current == nil || base != current.base:
 			own, end := context.WithCancel(ctx)
+			f.progress.noteSaved(base.TakenAt)
 			// The earlier backup is followed until this one has caught up.
 			next := &following{Follower: f, base: base, end: end, earlier: current}
 			all.Go(func() {
@@ -193,20 +241,21 @@ type following struct {
 	end  context.CancelFunc
 	// earlier is nil once it has been ended.
 	earlier *following
-	// reached is the time of the last moment that was saved, in Unix microseconds. isBroken says that none can follow that.
-	reached  atomic.Int64
+	// isBroken says that no moment can follow the last.
 	isBroken atomic.Bool
 }
 
-// isSpent reports whether it is time for another backup.
+// isSpent reports whether it is time for another backup, however far its changes have been saved.
 func (f *following) isSpent(every time.Duration) bool {
-	return f.isBroken.Load() || time.UnixMicro(f.reached.Load()).Sub(f.base.TakenAt) >= every
+	newest := f.progress.sampled.Load()
+	isOutgrown := newest != nil && newest.version > f.base.Moment.Version
+	return f.isBroken.Load() || isOutgrown || f.progress.since(f.base.TakenAt) >= every
 }
 
 // run starts again from the log's files after any failure, and returns only one that is final.
 func (f *following) run(ctx context.Context) error {
 	defer f.endEarlier()
-	moments := &sampler{cluster: f.base.Cluster, noUsers: f.NoUsers}
+	moments := &sampler{cluster: f.base.Cluster, follower: rand.Text(), noUsers: f.NoUsers, sampled: f.progress.noteSample}
 	sampling, stop := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -221,7 +270,7 @@ func (f *following) run(ctx context.Context) error {
 		case isFinal(err):
 			return err
 		}
-		if f.trouble(err); errors.Is(err, errDamaged) || errors.Is(err, errWentBack) {
+		if f.trouble(err); errors.Is(err, errDamaged) || errors.Is(err, errWentBack) || errors.Is(err, errUnmarked) {
 			f.isBroken.Store(true)
 			return nil
 		}
@@ -231,7 +280,7 @@ func (f *following) run(ctx context.Context) error {
 
 func (f *following) saved(moment time.Time) {
 	f.endEarlier()
-	if f.reached.Store(moment.UnixMicro()); f.Saved != nil {
+	if f.progress.noteSaved(moment); f.Saved != nil {
 		f.Saved(moment)
 	}
 }

@@ -12,17 +12,20 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash"
 	"io"
 	"os"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 
 	"shoal/internal/storage/export"
+	"shoal/internal/system/durable"
 	"shoal/internal/system/objects"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
@@ -63,6 +66,8 @@ type Manifest struct {
 	Previous string `json:"previous,omitempty"`
 	// Moment is nil below cluster version 7.
 	Moment *export.Moment `json:"moment,omitempty"`
+	// Follower, in a later moment, names the run of the program that took it.
+	Follower string `json:"follower,omitempty"`
 	// Copies is set in a later moment of a backup. It says of each table which copy its changes follow.
 	Copies map[catalog.TableID]Copy `json:"copies,omitempty"`
 	// IsLater, after a restore, says that it is such a moment.
@@ -75,6 +80,8 @@ type Manifest struct {
 	Added int64 `json:"-"`
 	// KeptAccounts, after a restore, lists the users and tokens that the cluster already had, with other secrets.
 	KeptAccounts []string `json:"-"`
+	// Dropped, after a restore of some tables, has the constraints, indexes and options that those had in the cluster, and lack in the backup.
+	Dropped []string `json:"-"`
 	// Withheld, after a restore, holds the retentions that were not set because they would hide some
 	// of what was restored. Each is the statements for one table and its companions.
 	Withheld []string `json:"-"`
@@ -82,8 +89,29 @@ type Manifest struct {
 	// name and version are those of the manifest's object.
 	name    string
 	version uint32
+	// loosened has what a restore leaves out of the definitions, since the rows do not pass it.
+	loosened []error
 	// only, if set, is the one table whose data is wanted.
 	only string
+}
+
+// A cluster that can still go back to release 0.6.0 gets backups of that one's format.
+const formatOfVersion7 = 5
+
+// needsRevised stands among the definitions of such a backup. Release 0.6.0 runs it to no effect. Release 0.5.0 has the same
+// format, and would give the views another meaning, but refuses this kind.
+var needsRevised = client.Definition{Kind: client.Rule, Name: "shoal.revised", Statement: "SELECT 'this backup needs shoal 0.6.0 or later'"}
+
+// encode returns a backup's manifest as it is stored.
+func (m *Manifest) encode() ([]byte, error) {
+	stored := *m
+	if stored.Format = formatOfVersion7; m.Moment != nil && m.Moment.Version >= version.V8 {
+		stored.Format = format
+	} else if m.Revised {
+		stored.Definitions = append(slices.Clip(m.Definitions), needsRevised)
+	}
+	text, err := json.MarshalIndent(stored, "", " ")
+	return durable.File{Version: uint32(stored.Format)}.Encode(text), err
 }
 
 // Copy is the snapshot at which all of a table was stored.

@@ -33,12 +33,40 @@ func opensOneOf(d client.Definition, tables []client.Definition) bool {
 	if table, isByPlant := strings.CutSuffix(d.Name, ".by_plant"); isByPlant && d.Kind == client.Setting {
 		return hasTable(tables, table)
 	}
-	return isGrant(d) && hasTable(tables, grantedRelation(d))
+	isGranted := func(other client.Definition) bool {
+		return (isTable(other) || isRollup(other)) && other.Name == grantedRelation(d)
+	}
+	return isGrant(d) && slices.ContainsFunc(tables, isGranted)
 }
 
 // presentAccess returns those of the cluster's definitions that open the manifest's tables.
 func (m *Manifest) presentAccess(cluster []client.Definition) []client.Definition {
 	return slices.DeleteFunc(slices.Clone(cluster), func(d client.Definition) bool { return !opensOneOf(d, m.Definitions) })
+}
+
+// checkPlantsKept fails if some definitions would put a small table in the place of one by device, under grants on it or on its views.
+// Those showed a limited user the rows of their own plants, and would show all.
+func checkPlantsKept(before, needed []client.Definition) error {
+	isByDevice := func(d client.Definition) bool {
+		table := readTable(d.Statement)
+		return d.Kind != client.RowTable || slices.Equal(table.key[:min(len(table.key), 3)], []string{"plant", "line", "device"})
+	}
+	for _, table := range needed {
+		wasByDevice := slices.ContainsFunc(before, func(d client.Definition) bool { return isTable(d) && d.Name == table.Name && isByDevice(d) })
+		if table.Kind != client.RowTable || !wasByDevice || isByDevice(table) {
+			continue
+		}
+		// Views follow what they read.
+		readers := []string{table.Name}
+		for _, d := range needed {
+			if len(viewsOf([]client.Definition{d}, readers)) > 0 {
+				readers = append(readers, d.Name)
+			} else if isGrant(d) && slices.Contains(readers, grantedRelation(d)) {
+				return fmt.Errorf("the backup's %s is no table by device, so %q would show all its plants; revoke that first", client.Quote(table.Name), d.Statement)
+			}
+		}
+	}
+	return nil
 }
 
 // chooseSettings must run before the backup's accounts are added. A table that is restored over its namesake keeps the

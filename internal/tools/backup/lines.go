@@ -73,19 +73,24 @@ func (s *spool) add(page []byte) (*io.SectionReader, error) {
 
 // exportLines reads the lines' pages through all nodes, while holder keeps their snapshot.
 func (o Options) exportLines(ctx context.Context, links streams, holder *pgx.Conn, pages *spool, lines []*line) error {
-	const idleTime = 20 * time.Second
-	done := make(chan error, 1)
-	go func() {
-		done <- Options{Streams: o.Streams}.each(ctx, len(lines), func(ctx context.Context, i int) error {
+	return whileHolding(ctx, holder, func() error {
+		return Options{Streams: o.Streams}.each(ctx, len(lines), func(ctx context.Context, i int) error {
 			return links.run(ctx, func(connection *pgx.Conn) error { return lines[i].export(ctx, connection, pages) })
 		})
-	}()
+	})
+}
+
+// whileHolding keeps a connection's snapshot during some work that does not use that connection.
+func whileHolding(ctx context.Context, holder *pgx.Conn, work func() error) error {
+	const idleTime = 20 * time.Second
+	done := make(chan error, 1)
+	go func() { done <- work() }()
 	for {
 		select {
 		case err := <-done:
 			return err
 		case <-time.After(idleTime):
-			_, _ = holder.Exec(ctx, "SELECT 1") // If the snapshot is lost, the export says so.
+			_, _ = holder.Exec(ctx, "SELECT 1") // If the snapshot is lost, the work or what follows says so.
 		}
 	}
 }

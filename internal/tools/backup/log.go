@@ -3,12 +3,15 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"shoal/internal/system/objects"
@@ -20,8 +23,8 @@ import (
 // A backup's log has its later moments. Each is a snapshot of the cluster: a manifest, after the changes of all tables since
 // the moment before. That manifest has parts only for the tables whose changes do not reach it, as after TRUNCATE.
 //
-// A file starts at the stamp at which another ends, or at the backup's, and its name says so. So a listing shows a missing file,
-// and two programs that follow one backup only make two branches.
+// A file starts at the stamp at which another ends, or at the backup's, and its name says so. So a listing shows a missing file.
+// Two programs that follow one backup make two branches, which may copy other tables and yet share stamps. So the name has its forerunner's hash too.
 
 const logsDir = "changes"
 
@@ -42,7 +45,14 @@ type logFile struct {
 	copies int
 	// gaps counts the pauses between them that are over LongestPause.
 	gaps int
+	// follows is the link to its forerunner. Release 0.6.0 gives none.
+	follows string
 }
+
+// backupLink stands for the backup itself.
+const backupLink = "0"
+
+func (f logFile) link() string { return f.SHA256[:16] }
 
 // Stretch is the times of a first moment and a last.
 type Stretch struct{ First, Last time.Time }
@@ -50,14 +60,15 @@ type Stretch struct{ First, Last time.Time }
 const logNameLayout = "%016x-%016x-%d-%d-%d-%d-%64s"
 
 func (f logFile) name() string {
-	return fmt.Sprintf(logNameLayout, uint64(f.through), uint64(f.after), f.First.UnixMicro(), f.Last.UnixMicro(), f.copies, f.gaps, f.SHA256)
+	return fmt.Sprintf(logNameLayout, uint64(f.through), uint64(f.after), f.First.UnixMicro(), f.Last.UnixMicro(), f.copies, f.gaps, f.SHA256) + "-" + f.follows
 }
 
 func parseLogFile(info objects.Info) (f logFile, isOne bool) {
 	var first, last int64
 	_, err := fmt.Sscanf(path.Base(info.Name), logNameLayout, &f.through, &f.after, &first, &last, &f.copies, &f.gaps, &f.SHA256)
 	f.File, f.Bytes, f.Stretch = info.Name, info.Bytes, Stretch{time.UnixMicro(first), time.UnixMicro(last)}
-	return f, err == nil && f.after < f.through
+	_, f.follows, _ = strings.Cut(path.Base(info.Name), f.SHA256+"-")
+	return f, err == nil && f.after < f.through && len(f.SHA256) == hex.EncodedLen(sha256.Size)
 }
 
 // eachMoment visits the file's moments, and before each the changes that lead to it. visitChanges may be nil.
@@ -103,11 +114,19 @@ func (f logFile) moments(ctx context.Context, store objects.Store) (all []*Manif
 		return nil, err
 	}
 	err = f.eachMoment(io.NewSectionReader(file, 0, f.Bytes), nil, func(encoded []byte) error {
-		m := &Manifest{version: format}
+		m, err := decodeMoment(encoded)
 		all = append(all, m)
-		return cmp.Or(json.Unmarshal(encoded, m), checkKinds(m.Definitions))
+		return err
 	})
+	if err == nil && len(all) == 0 {
+		err = fmt.Errorf("the changes are %w: %s has no moment", errDamaged, f.File)
+	}
 	return all, err
+}
+
+func decodeMoment(encoded []byte) (*Manifest, error) {
+	m := &Manifest{version: format}
+	return m, cmp.Or(json.Unmarshal(encoded, m), checkKinds(m.Definitions))
 }
 
 // changeLog is the log of one backup.
@@ -135,17 +154,70 @@ func openLog(ctx context.Context, store objects.Store, base *Manifest) (changeLo
 var errLogBroken = errors.New("a file of its changes is missing")
 
 // leadingTo returns the files from the backup up to one, in order.
-func (l changeLog) leadingTo(last logFile) ([]logFile, error) {
-	chain := []logFile{last}
+func (l changeLog) leadingTo(ctx context.Context, last logFile) (chain []logFile, err error) {
+	chain = []logFile{last}
 	for f := last; f.after != l.base.Moment.Stamp; chain = append(chain, f) {
-		i, found := slices.BinarySearchFunc(l.files, f.after, func(other logFile, stamp topology.Stamp) int { return cmp.Compare(other.through, stamp) })
-		if !found {
-			return nil, l.base.damaged(fmt.Errorf("%w, which comes before %s", errLogBroken, f.First.UTC().Format(time.RFC3339Nano)))
+		if f, err = l.forerunnerOf(ctx, f); err != nil {
+			return nil, err
 		}
-		f = l.files[i]
 	}
 	slices.Reverse(chain)
 	return chain, nil
+}
+
+// mayPrecede returns the files that a file's name allows for as its forerunner.
+func (l changeLog) mayPrecede(f logFile) (candidates []logFile) {
+	i, _ := slices.BinarySearchFunc(l.files, f.after, func(other logFile, stamp topology.Stamp) int { return cmp.Compare(other.through, stamp) })
+	for ; i < len(l.files) && l.files[i].through == f.after; i++ {
+		if f.follows == "" || f.follows == l.files[i].link() {
+			candidates = append(candidates, l.files[i])
+		}
+	}
+	return candidates
+}
+
+// forerunnerOf reads the files if the name leaves a choice. Any then serves that ends with the copies from which the file starts.
+func (l changeLog) forerunnerOf(ctx context.Context, f logFile) (logFile, error) {
+	candidates := l.mayPrecede(f)
+	if len(candidates) == 1 {
+		return candidates[0], nil
+	}
+	missing := l.base.damaged(fmt.Errorf("%w, which comes before %s", errLogBroken, f.First.UTC().Format(time.RFC3339Nano)))
+	if len(candidates) == 0 {
+		return f, missing
+	}
+	own, err := f.moments(ctx, l.store)
+	if err != nil {
+		return f, err
+	}
+	for _, candidate := range candidates {
+		earlier, failure := candidate.moments(ctx, l.store)
+		if err = cmp.Or(err, failure); failure == nil && own[0].keepsCopiesOf(earlier[len(earlier)-1]) {
+			return candidate, nil
+		}
+	}
+	return f, cmp.Or(err, missing)
+}
+
+// keepsCopiesOf reports whether each of a moment's copies is that of an earlier one, or has been made since.
+func (m *Manifest) keepsCopiesOf(earlier *Manifest) bool {
+	for id, own := range m.Copies {
+		if own.Stamp <= earlier.Moment.Stamp && own != earlier.Copies[id] {
+			return false
+		}
+	}
+	return true
+}
+
+// ends returns the files that no other follows.
+func (l changeLog) ends() []logFile {
+	followed := map[string]bool{}
+	for _, f := range l.files {
+		for _, earlier := range l.mayPrecede(f) {
+			followed[earlier.File] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(l.files), func(f logFile) bool { return followed[f.File] })
 }
 
 // lastFile returns the last with a moment that is no later than a time, unless that is zero. It returns nil if there is none.
@@ -171,7 +243,7 @@ func (l changeLog) lastUpTo(ctx context.Context, at time.Time) (*Manifest, []log
 	for !at.IsZero() && len(all) > 1 && all[len(all)-1].TakenAt.After(at) {
 		all = all[:len(all)-1]
 	}
-	chain, err := l.leadingTo(*f)
+	chain, err := l.leadingTo(ctx, *f)
 	return all[len(all)-1], chain, err
 }
 
@@ -196,22 +268,6 @@ func (l changeLog) eachCopying(ctx context.Context, files []logFile, visit func(
 func (l changeLog) appendCopies(ctx context.Context, parts []Part) (_ []Part, err error) {
 	err = l.eachCopying(ctx, l.files, func(m *Manifest) { parts = append(parts, m.Parts...) })
 	return parts, err
-}
-
-// addLog gives a backup the files of its log, and all that those need, as further parts. It fails if one is missing.
-func (m *Manifest) addLog(ctx context.Context, store objects.Store) error {
-	l, err := openLog(ctx, store, m)
-	if err != nil || len(l.files) == 0 {
-		return err
-	}
-	if _, err := l.leadingTo(l.files[len(l.files)-1]); err != nil {
-		return err
-	}
-	for _, f := range l.files {
-		m.Parts = append(m.Parts, f.Part)
-	}
-	m.Parts, err = l.appendCopies(ctx, m.Parts)
-	return err
 }
 
 // LongestPause is how far apart two moments can be, and still count as covering the time between them.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"path"
 	"slices"
 	"strings"
@@ -18,7 +17,7 @@ import (
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
-	"shoal/internal/values/wire"
+	"shoal/internal/values/version"
 )
 
 const (
@@ -27,9 +26,9 @@ const (
 	readEvery, saveEvery = 250 * time.Millisecond, time.Second
 	// lastPatience is how long the last moment may take, once the follower has been stopped.
 	lastPatience = 15 * time.Second
+	// A follower that is behind saves about stride of its backlog at a time.
+	stride = 5 * time.Second
 )
-
-var errWentBack = errors.New("the cluster is behind the changes that were saved, so it needs a new backup")
 
 // logWriter adds moments to a backup's log, until one fails.
 type logWriter struct {
@@ -37,7 +36,13 @@ type logWriter struct {
 	base    *Manifest
 	saved   func(moment time.Time)
 	sampler *sampler
+	// streams read the changes. unreadable has the tables that the next moment must copy, as theirs are too large.
+	streams    streams
+	unreadable map[catalog.TableID]bool
 
+	// savedUntil is the time of the place's last moment, and savedFile the link to its file. checked is when the place last had all that leads to it.
+	savedUntil, checked time.Time
+	savedFile           string
 	// last is the newest moment, which may yet have to be saved.
 	last *Manifest
 	// draft is the next file, and file what its moments so far cover. It may have changes beyond those.
@@ -60,14 +65,20 @@ func (w *logWriter) run(until context.Context) (err error) {
 	}
 	link := client.Link{Target: w.Target}
 	defer link.Close()
+	// They all start at the link's node, so that no other holds them up by pausing.
+	w.streams, w.unreadable = newStreamsAt(w.Target, max(w.Streams, logStreams), 0), map[catalog.TableID]bool{}
+	defer w.streams.close()
 	for {
+		if err := w.catchUp(ctx, &link); err != nil {
+			return cmp.Or(err, w.save(ctx))
+		}
 		began, isLast := time.Now(), until.Err() != nil
 		err := w.step(ctx, &link)
 		took := time.Since(began)
 		if err != nil || isLast {
 			return cmp.Or(err, w.save(ctx))
 		} else if time.Since(w.began) >= saveEvery {
-			if err := w.save(ctx); err != nil {
+			if err := cmp.Or(w.save(ctx), w.checkSaved(ctx)); err != nil {
 				return err
 			}
 		}
@@ -80,10 +91,40 @@ func (w *logWriter) resume(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if w.last, _, err = log.lastUpTo(ctx, time.Time{}); err == nil && w.last == nil {
-		w.last = w.base.asFirstMoment()
+	last, chain, err := log.lastUpTo(ctx, time.Time{})
+	if err != nil {
+		return err
 	}
-	return err
+	if w.last, w.savedFile = w.base.asFirstMoment(), backupLink; last != nil {
+		w.last, w.savedFile = last, chain[len(chain)-1].link()
+	}
+	w.savedUntil, w.checked = w.last.TakenAt, time.Now()
+	return w.checkStart(ctx)
+}
+
+// catchUp saves a backlog in strides, for as long as sampled moments are within reach of changes alone.
+func (w *logWriter) catchUp(ctx context.Context, link *client.Link) error {
+	for {
+		next := w.sampler.withinBacklog(w.last, stride)
+		if next == nil || next.Moment.Version < version.V8 {
+			return nil
+		}
+		positions, isWhole := w.positionsFor(next)
+		if !isWhole {
+			return nil
+		}
+		if err := w.sweepChanges(ctx, next, positions); err != nil {
+			return err
+		} else if w.assignCopies(next, positions) != nil {
+			return nil
+		}
+		if err := link.Retry(ctx, func(connection *pgx.Conn) error { return w.leaveMark(ctx, connection, next) }); err != nil {
+			return err
+		}
+		if err := cmp.Or(w.add(next, 0), w.save(ctx)); err != nil {
+			return err
+		}
+	}
 }
 
 // asFirstMoment returns a backup's manifest with its Copies.
@@ -116,6 +157,8 @@ func (w *logWriter) step(ctx context.Context, link *client.Link) error {
 		}
 		if err == nil && uncovered != nil {
 			err = startMissing(ctx, connection, next)
+		} else if err == nil {
+			err = w.leaveMark(ctx, connection, next)
 		}
 		return client.PassingIf(err, sqlstate.SnapshotTooOld)
 	})
@@ -124,6 +167,11 @@ func (w *logWriter) step(ctx context.Context, link *client.Link) error {
 	} else if uncovered == nil {
 		return w.add(next, 0)
 	}
+	return w.stepWithCopies(ctx, link, next, uncovered)
+}
+
+// stepWithCopies is given a moment that could not be reached, and the tables that it would have had to copy.
+func (w *logWriter) stepWithCopies(ctx context.Context, link *client.Link, next *Manifest, uncovered []client.Definition) error {
 	if err := w.save(ctx); err != nil {
 		return err
 	}
@@ -146,6 +194,9 @@ func (w *logWriter) step(ctx context.Context, link *client.Link) error {
 	})
 	if err == nil {
 		err = objects.Sync(w.store, partsDir, segmentsDir)
+	}
+	if err == nil {
+		err = link.Retry(ctx, func(connection *pgx.Conn) error { return w.leaveMark(ctx, connection, next) })
 	}
 	if err != nil {
 		return err
@@ -183,24 +234,29 @@ func (w *logWriter) read(ctx context.Context, connection *pgx.Conn, canCopy bool
 		return nil, nil, err
 	}
 	positions, isWhole := w.positionsFor(next)
+	if isWhole || canCopy {
+		if err := w.readChanges(ctx, connection, next, positions); err != nil {
+			return nil, nil, err
+		}
+	}
+	return next, w.assignCopies(next, positions), nil
+}
+
+// assignCopies gives a moment its Copies, when changes cover the tables with some positions. It returns those that it must copy.
+func (w *logWriter) assignCopies(next *Manifest, covered map[catalog.TableID]string) (uncovered []client.Definition) {
+	next.Copies = map[catalog.TableID]Copy{}
 	for _, d := range next.Definitions {
 		if !isTable(d) {
 			continue
 		}
 		table := next.table(d.Name)
-		position, isCovered := positions[table.ID]
-		if isCovered && (isWhole || canCopy) {
-			if isCovered, err = w.readChanges(ctx, connection, next, table, position); err != nil {
-				return nil, nil, err
-			}
-		}
-		if isCovered {
+		if _, isCovered := covered[table.ID]; isCovered {
 			next.Copies[table.ID] = w.last.Copies[table.ID]
 		} else if !table.Closed {
 			next.Copies[table.ID], uncovered = Copy{next.Moment.Stamp, table.From}, append(uncovered, d)
 		}
 	}
-	return next, uncovered, nil
+	return uncovered
 }
 
 // positionsFor returns those from which changes can lead from the last moment to the tables of another, and whether that is all that it needs.
@@ -235,7 +291,6 @@ func (w *logWriter) snapshot(ctx context.Context, connection *pgx.Conn) (*Manife
 		case m.Moment.Stamp < w.last.Moment.Stamp:
 			return nil, errWentBack
 		case m.Moment.Stamp > w.last.Moment.Stamp:
-			m.Copies = map[catalog.TableID]Copy{}
 			return m, nil
 		}
 		if _, err := connection.Exec(ctx, "ROLLBACK"); err != nil {
@@ -244,42 +299,12 @@ func (w *logWriter) snapshot(ctx context.Context, connection *pgx.Conn) (*Manife
 	}
 }
 
-// readChanges drafts those of a table from a position up to a moment. It reports false if the position has ended.
-func (w *logWriter) readChanges(ctx context.Context, connection *pgx.Conn, m *Manifest, table export.LoggedTable, position string) (isCovered bool, _ error) {
-	for hasMore := true; hasMore; {
-		var page, changes []byte
-		err := connection.QueryRow(ctx, "SELECT shoal.export_log($1, $2)", table.Name, position).Scan(&page)
-		if err != nil || len(page) == 0 {
-			return false, err
-		}
-		if position, hasMore, changes, err = export.ReadLogHead(page); err != nil {
-			return false, err
-		}
-		// One commit's changes may be too many for one record.
-		head := wire.AppendUint(wire.AppendUint([]byte{changesRecord}, table.ID), m.Moment.Stamp)
-		record := slices.Clip(head)
-		err = export.EachChange(changes, func(c export.Change) (err error) {
-			if record = c.Append(record); len(record) >= bytesPerRecord {
-				err, record = w.write(record), record[:len(head)]
-			}
-			return err
-		})
-		if err == nil && len(record) > len(head) {
-			err = w.write(record)
-		}
-		if err != nil {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
 func (w *logWriter) write(record []byte) (err error) {
 	if w.draft == nil {
 		if w.draft, err = createPart(Part{}); err != nil {
 			return err
 		}
-		w.file = logFile{after: w.last.Moment.Stamp}
+		w.file = logFile{after: w.last.Moment.Stamp, follows: w.savedFile}
 	}
 	w.isAhead = true
 	return w.draft.add(record, 0)
@@ -305,6 +330,7 @@ func (w *logWriter) add(next *Manifest, copies int) error {
 	}
 	w.file.through, w.file.copies = next.Moment.Stamp, w.file.copies+copies
 	w.last, w.isAhead = next, false
+	clear(w.unreadable)
 	return nil
 }
 
@@ -334,6 +360,7 @@ func (w *logWriter) save(ctx context.Context) error {
 	}
 	w.file.SHA256 = draft.SHA256
 	if w.lost = w.store.Put(ctx, path.Join(logDir(w.base.name), w.file.name()), draft.file, draft.Bytes); w.lost == nil {
+		w.savedUntil, w.savedFile = w.file.Last, w.file.link()
 		w.saved(w.file.Last)
 	}
 	return w.lost

@@ -51,7 +51,7 @@ func TestAnEarlierBackupNamesTheViewsThatAddedColumnsMayHaveChanged(t *testing.T
 	if _, _, err := restoreNew(t, dir); err != nil {
 		t.Fatal(err)
 	}
-	editManifest(t, dir, `"format": 5`, `"format": 0`)
+	editManifest(t, dir, `"format": 6`, `"format": 0`)
 	_, restored, err := restoreNew(t, dir)
 	if err == nil {
 		t.Fatal("the restore had no doubt")

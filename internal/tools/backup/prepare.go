@@ -78,6 +78,9 @@ func (o Options) prepare(ctx context.Context, target client.Target, address stri
 	if err = check.verify(ctx, manifest); err == nil {
 		err = chosen.replay(ctx, store, wanted, o.Streams)
 	}
+	if err == nil {
+		err = manifest.admitNulls(ctx, store)
+	}
 	if err == nil && aside != nil {
 		err = aside.take(ctx, store, manifest)
 	}
@@ -100,7 +103,7 @@ func (o Options) chooseMoment(ctx context.Context, store objects.Store, names []
 	if at.IsZero() {
 		at = o.At
 	}
-	// At may reach to the end of a minute whose start is wanted.
+	// At may reach to the end of a second or a minute whose start is wanted.
 	isTooLate := !at.IsZero() && chosen.TakenAt.After(at)
 	// A backup is still followed until the next one's log has caught up.
 	for _, name := range slices.Backward(names[:slices.Index(names, chosen.name)+1]) {
@@ -141,4 +144,12 @@ func (o Options) Lacks(restored *Manifest) time.Duration {
 		return gap
 	}
 	return 0
+}
+
+// Overshoots returns by how much a restored backup is later than the time that was asked for.
+func (o Options) Overshoots(restored *Manifest) time.Duration {
+	if o.Moment.IsZero() {
+		return 0
+	}
+	return max(restored.TakenAt.Sub(o.Moment), 0)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/export"
@@ -21,39 +22,62 @@ type moment struct {
 	files []logFile
 }
 
+// copies has the newest copy of each table along a chain of files.
+type copies map[catalog.TableID]storedCopy
+
+type storedCopy struct {
+	Copy
+	parts []Part
+}
+
+// note takes the next moment's.
+func (c copies) note(m *Manifest) {
+	for id, own := range m.Copies {
+		if own.Stamp == m.Moment.Stamp {
+			c[id] = storedCopy{Copy: own}
+		}
+	}
+	for _, part := range m.Parts {
+		id := m.table(part.Table).ID
+		c[id] = storedCopy{c[id].Copy, append(c[id].parts, part)}
+	}
+}
+
+// partsFor fails unless they are the copies that a moment names. The chain has no changes that lead up to any other.
+func (c copies) partsFor(m *Manifest) (parts []Part, _ error) {
+	for _, table := range m.Moment.Tables {
+		if table.Closed {
+			continue
+		}
+		stored, found := c[table.ID]
+		if !found || stored.Copy != m.Copies[table.ID] {
+			return nil, fmt.Errorf("its changes up to %s lack a copy of the table %q", m.TakenAt.UTC().Format(time.RFC3339Nano), table.Name)
+		}
+		for _, part := range stored.parts {
+			part.Table = table.Name
+			parts = append(parts, part)
+		}
+	}
+	return parts, nil
+}
+
 // findParts gives a later moment the copy of each table that its changes follow.
 func (m moment) findParts(ctx context.Context) error {
 	if m.files == nil {
 		return nil
 	}
-	parts, names := map[catalog.TableID][]Part{}, map[catalog.TableID]string{}
-	for _, table := range m.Moment.Tables {
-		names[table.ID] = table.Name
-	}
-	take := func(from *Manifest) {
-		for _, table := range from.Moment.Tables {
-			if m.Copies[table.ID].Stamp == from.Moment.Stamp && from.Copies[table.ID] == m.Copies[table.ID] {
-				parts[table.ID] = nil
-			}
+	stored := copies{}
+	stored.note(m.log.base.asFirstMoment())
+	err := m.log.eachCopying(ctx, m.files, func(from *Manifest) {
+		if from.Moment.Stamp <= m.Moment.Stamp {
+			stored.note(from)
 		}
-		for _, part := range from.Parts {
-			if id := from.table(part.Table).ID; m.Copies[id].Stamp == from.Moment.Stamp {
-				part.Table = names[id]
-				parts[id] = append(parts[id], part)
-			}
-		}
-	}
-	take(m.log.base.asFirstMoment())
-	if err := m.log.eachCopying(ctx, m.files, take); err != nil {
+	})
+	if err != nil {
 		return err
 	}
-	m.Parts = nil
-	for _, table := range m.Moment.Tables {
-		own, found := parts[table.ID]
-		if !found && !table.Closed {
-			return m.log.base.damaged(fmt.Errorf("its changes lack a copy of the table %q", table.Name))
-		}
-		m.Parts = append(m.Parts, own...)
+	if m.Parts, err = stored.partsFor(m.Manifest); err != nil {
+		return m.log.base.damaged(err)
 	}
 	return nil
 }

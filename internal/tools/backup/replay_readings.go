@@ -34,7 +34,8 @@ func (t *readingChanges) apply(ctx context.Context, store *staging, parts []Part
 		}
 		var last export.Sensor
 		err := eachWholePage(ctx, store, parts, func(page *export.Page) error {
-			if err := errors.Join(e.flush(), page.Narrow(e.files, t.window)); err != nil {
+			// A backup may have taken over the page from one under a shorter retention.
+			if err := errors.Join(e.flush(), page.Widen(t.window.From), page.Narrow(e.files, t.window)); err != nil {
 				return err
 			}
 			e.page = export.Page{From: page.From, Segments: page.Segments, Layered: page.Layered, Barred: page.Barred}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 
 	"shoal/internal/storage/export"
@@ -94,7 +95,7 @@ func (c *rowChanges) apply(ctx context.Context, store *staging, parts []Part) ([
 		if err := c.addNew(&out); err != nil {
 			return err
 		} else if len(c.net) > 0 {
-			return errors.New("they delete a row that the backup lacks")
+			return fmt.Errorf("%w: they delete a row that it lacks", export.ErrMisfit)
 		}
 		return out.flush()
 	})

@@ -37,7 +37,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	if err := target.RetryUnlessSilent(ctx, 0, joined(ctx, func(connection *pgx.Conn) error { return schema.try(ctx, connection) })); err != nil {
 		return nil, err
 	}
-	ctx, omitted := client.Reached(ctx), append(schema.omitted, dropShadowed(manifest)...)
+	ctx, omitted := client.Reached(ctx), slices.Concat(schema.omitted, dropShadowed(manifest), manifest.loosened)
 	if manifest.Emptied != nil {
 		omitted = append(omitted, fmt.Errorf("the data of the tables %q, which were being restored at that moment", manifest.Emptied))
 	}
@@ -47,47 +47,21 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	if err != nil {
 		return nil, fmt.Errorf("the restore stopped part way; %s: %w", options.remedyFor(err), err)
 	}
-	// Retentions and settings come last, so that none can turn readings away or end a statement.
 	// A paused node could set a sequence or a setting back long after the restore had succeeded without it.
-	err = target.RetryUnlessSilent(ctx, 0, joined(ctx, func(connection *pgx.Conn) (err error) {
-		if err := putBackMaxFuture(ctx, connection, schema.maxFuture); err != nil {
-			return err
+	err = target.RetryUnlessSilent(ctx, 0, joined(ctx, func(connection *pgx.Conn) error {
+		lacking, err := schema.finish(ctx, connection, !options.NoUsers)
+		if err == nil {
+			omitted = append(omitted, lacking...)
 		}
-		if err := cmp.Or(define(ctx, connection, manifest.Definitions, client.Resume), restoreCounters(ctx, connection, manifest, schema.counters, schema.closed)); err != nil {
-			return err
-		}
-		if manifest.Withheld, err = restoreRetentions(ctx, connection, manifest); err != nil {
-			return err
-		}
-		if manifest.Claims != "" && !isPartial {
-			if _, err := connection.Exec(ctx, "SELECT shoal.import_claims($1)", manifest.Claims); client.IsRefusal(err) {
-				omitted = append(omitted, fmt.Errorf("which device has which sensor of shoal mqtt: %w", err))
-			} else if err != nil {
-				return err
-			}
-		}
-		refused, err := restoreRules(ctx, connection, manifest)
-		if err != nil {
-			return err
-		}
-		settings, doubtful, err := schema.chooseSettings(ctx, connection)
-		if err != nil {
-			return err
-		}
-		if manifest.Accounts != "" && !options.NoUsers && !isPartial {
-			if err := connection.QueryRow(ctx, "SELECT shoal.import_accounts($1)", manifest.Accounts).Scan(&manifest.KeptAccounts); client.IsRefusal(err) {
-				omitted = append(omitted, fmt.Errorf("the users and tokens: %w", err))
-			} else if err != nil {
-				return err
-			}
-		}
-		unset, err := restoreSettings(ctx, connection, settings)
-		omitted = slices.Concat(omitted, refused, doubtful, unset)
-		return err
+		// A dead node's locks last for some seconds.
+		return client.PassingIf(err, pgerrcode.SerializationFailure)
 	}))
 	if err == nil {
 		// No counter may be set again once its table is open.
 		err = target.Retry(ctx, 0, func(connection *pgx.Conn) error { return schema.closed.open(ctx, connection) })
+	}
+	if err == nil && isPartial {
+		err = target.Retry(ctx, 0, func(connection *pgx.Conn) error { return schema.reviewReplaced(ctx, connection) })
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the data is restored, but not all sequences, retentions and settings are; %s: %w", options.remedyFor(err), err)
@@ -96,6 +70,45 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 		err = fmt.Errorf("all other data and settings are restored, but these are not, or may have changed, and must be made again by hand:\n%w", errors.Join(omitted...))
 	}
 	return manifest, err
+}
+
+// finish does all that comes after a restore's data, and returns what it must leave out. It is safe to repeat.
+// Retentions and settings come this late so that none can turn readings away or end a statement.
+func (s *schemaMaker) finish(ctx context.Context, connection *pgx.Conn, wantsUsers bool) (omitted []error, err error) {
+	manifest := s.manifest
+	if err := putBackMaxFuture(ctx, connection, s.maxFuture); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(define(ctx, connection, manifest.Definitions, client.Resume), restoreCounters(ctx, connection, manifest, s.counters, s.closed)); err != nil {
+		return nil, err
+	}
+	if manifest.Withheld, err = restoreRetentions(ctx, connection, manifest); err != nil {
+		return nil, err
+	}
+	if manifest.Claims != "" && !s.isPartial {
+		if _, err := connection.Exec(ctx, "SELECT shoal.import_claims($1)", manifest.Claims); client.IsRefusal(err) {
+			omitted = append(omitted, fmt.Errorf("which device has which sensor of shoal mqtt: %w", err))
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	refused, err := restoreRules(ctx, connection, manifest)
+	if err != nil {
+		return nil, err
+	}
+	settings, doubtful, err := s.chooseSettings(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	if manifest.Accounts != "" && wantsUsers && !s.isPartial {
+		if err := connection.QueryRow(ctx, "SELECT shoal.import_accounts($1)", manifest.Accounts).Scan(&manifest.KeptAccounts); client.IsRefusal(err) {
+			omitted = append(omitted, fmt.Errorf("the users and tokens: %w", err))
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	unset, err := restoreSettings(ctx, connection, settings)
+	return slices.Concat(omitted, refused, doubtful, unset), err
 }
 
 // remedyFor says what to do about a restore that has stopped.
@@ -132,20 +145,37 @@ func restoreCounters(ctx context.Context, connection *pgx.Conn, manifest *Manife
 	return raiseCounters(ctx, connection, manifest, had, closed)
 }
 
-// raiseCounters moves the sequences of the backup's tables up to where the cluster had those of the same columns.
+// raiseCounters moves the sequences of the backup's tables up to where the cluster had them.
 func raiseCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest, had map[string]counter, closed closedTables) error {
 	counters, err := readCounters(ctx, connection)
-	for _, c := range counters {
-		restored := hasTable(manifest.Definitions, c.table)
-		for _, old := range had {
-			if err == nil && restored && old.table == c.table && old.column == c.column && (old.value > c.value || old.value == c.value && old.used) {
-				if err = closed.exec(ctx, connection, c.table, old.statement()); client.Code(err) == pgerrcode.NumericValueOutOfRange {
-					err = nil // That was a column of a wider type.
-				}
+	for name, c := range counters {
+		for oldName, old := range had {
+			// Its column may have been renamed since the backup, or itself, or both.
+			isSame := oldName == name || old.table == c.table && (old.column == c.column || isAlone(had, old) && isAlone(counters, c))
+			isAhead := old.value > c.value || old.value == c.value && old.used
+			if err != nil || !isSame || !isAhead || !hasTable(manifest.Definitions, c.table) {
+				continue
+			}
+			raised := c
+			raised.value, raised.used = old.value, old.used
+			if err = closed.exec(ctx, connection, c.table, raised.statement()); err == nil {
+				c = raised
+			} else if client.Code(err) == pgerrcode.NumericValueOutOfRange {
+				err = nil // That was a column of a wider type.
 			}
 		}
 	}
 	return err
+}
+
+// isAlone reports whether a counter's table has no other among some.
+func isAlone(all map[string]counter, c counter) bool {
+	for _, other := range all {
+		if other.table == c.table && other.column != c.column {
+			return false
+		}
+	}
+	return true
 }
 
 func isArchiveAfter(d client.Definition) bool { return strings.HasSuffix(d.Name, ".archive_after") }

@@ -53,15 +53,15 @@ func restoreRules(ctx context.Context, connection *pgx.Conn, manifest *Manifest)
 	present, err := client.Definitions(ctx, connection)
 	for i := 0; i < len(manifest.Definitions) && err == nil; i++ {
 		d := manifest.Definitions[i]
-		if d.Kind != client.Rule {
+		// A foreign key to a restored table may be of one that the cluster lacks.
+		if d.Kind != client.Rule || ruleOf(d).parent != "" && !hasTable(present, ruleOf(d).table) {
 			continue
 		}
 		if err = makeRule(ctx, connection, d, present); client.IsRefusal(err) || pgerrcode.IsIntegrityConstraintViolation(client.Code(err)) || client.Code(err) == pgerrcode.ObjectNotInPrerequisiteState {
 			omitted, err = append(omitted, fmt.Errorf("%s: %w", d.Statement, err)), nil
 		}
 	}
-	// A dead node's locks last for some seconds.
-	return omitted, client.PassingIf(err, pgerrcode.SerializationFailure)
+	return omitted, err
 }
 
 // makeRule numbers the name of an index that is taken, as by the table that was renamed to make room.
@@ -93,7 +93,7 @@ func makeRule(ctx context.Context, connection *pgx.Conn, d client.Definition, pr
 func checkUnreferred(definitions []client.Definition, tables []string) error {
 	for _, d := range definitions {
 		if r := ruleOf(d); r.parent != "" && slices.Contains(tables, r.parent) && !slices.Contains(tables, r.table) {
-			return fmt.Errorf("the cluster's table %s has the foreign key %s to %s; restore that table too, or drop the constraint and add it again afterwards",
+			return fmt.Errorf("the cluster's table %s has the foreign key %s to %s; restore that table too, or drop the constraint, which the restore adds again if the backup has it",
 				client.Quote(r.table), client.Quote(*r.name), client.Quote(r.parent))
 		}
 	}
@@ -105,4 +105,22 @@ func hasRules(definitions []client.Definition, table string) bool {
 		r := ruleOf(d)
 		return r.tree != nil && (r.table == table || r.parent == table)
 	})
+}
+
+// dropRules drops the indexes and constraints of some tables, foreign keys first.
+func dropRules(ctx context.Context, connection *pgx.Conn, definitions, tables []client.Definition) error {
+	for _, d := range slices.Backward(definitions) {
+		r := ruleOf(d)
+		if r.name == nil || !hasTable(tables, r.table) || r.tree.Stmts[0].Stmt.GetRenameStmt() != nil {
+			continue
+		}
+		statement := "ALTER TABLE " + client.Table(r.table) + " DROP CONSTRAINT IF EXISTS " + client.Quote(*r.name)
+		if r.tree.Stmts[0].Stmt.GetIndexStmt() != nil {
+			statement = "DROP INDEX IF EXISTS " + client.Table(*r.name)
+		}
+		if _, err := connection.Exec(ctx, statement); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -264,7 +264,7 @@ func TestVectorsThatAnEarlierBackupDefinesAsArraysAreRestored(t *testing.T) {
 	dir := backUp(t, source)
 	editManifest(t, dir, "int2vector", "int2[]")
 	editManifest(t, dir, "oidvector", "oid[]")
-	editManifest(t, dir, `"format": 5`, `"format": 0`)
+	editManifest(t, dir, `"format": 6`, `"format": 0`)
 	_, restored, err := restoreNew(t, dir)
 	if err != nil {
 		t.Fatal(err)

@@ -26,8 +26,11 @@ const (
 // sampler takes moments, which needs no table to be read. So they stay close together however long their changes take to save.
 // Any goroutine may call it.
 type sampler struct {
-	cluster string
-	noUsers bool
+	// follower is the name that its moments have.
+	cluster, follower string
+	noUsers           bool
+	// sampled is told of each.
+	sampled func(*Manifest)
 
 	mu      sync.Mutex
 	waiting []*Manifest
@@ -45,6 +48,7 @@ func (s *sampler) run(ctx context.Context, target client.Target) {
 			began = time.Now()
 			m, err := s.take(ctx, connection)
 			if err == nil {
+				s.sampled(m)
 				s.keep(m)
 				_, err = connection.Exec(ctx, "ROLLBACK")
 			}
@@ -61,7 +65,7 @@ func (s *sampler) run(ctx context.Context, target client.Target) {
 func (s *sampler) take(ctx context.Context, connection *pgx.Conn) (*Manifest, error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotPatience)
 	defer cancel()
-	m := &Manifest{Cluster: s.cluster, Extended: true, Revised: true}
+	m := &Manifest{Cluster: s.cluster, Follower: s.follower, Extended: true, Revised: true}
 	// A restore of some tables must not leave the others with no moments.
 	if err := joined(ctx, func(connection *pgx.Conn) error { return takeSnapshot(ctx, connection, m) })(connection); err != nil {
 		return nil, err
@@ -86,6 +90,8 @@ func (s *sampler) take(ctx context.Context, connection *pgx.Conn) (*Manifest, er
 func (s *sampler) keep(m *Manifest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	// Any that are later are of a history that the cluster has left, or were taken out of turn.
+	s.waiting = slices.DeleteFunc(s.waiting, func(other *Manifest) bool { return other.Moment.Stamp > m.Moment.Stamp })
 	if len(s.waiting) == mostWaiting {
 		for i := range mostWaiting / 2 {
 			s.waiting[i] = s.waiting[2*i]
@@ -106,4 +112,16 @@ func (s *sampler) before(stamp topology.Stamp) (moments []*Manifest) {
 		moments, s.waiting = append(moments, s.waiting[0]), s.waiting[1:]
 	}
 	return moments
+}
+
+// withinBacklog returns the first that waits and is at least a stride after some moment, or nil. It stays among those that wait.
+func (s *sampler) withinBacklog(last *Manifest, stride time.Duration) *Manifest {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, m := range s.waiting {
+		if m.Moment.Stamp > last.Moment.Stamp && m.TakenAt.Sub(last.TakenAt) >= stride {
+			return new(*m)
+		}
+	}
+	return nil
 }

@@ -135,7 +135,10 @@ func dropAll(ctx context.Context, connection *pgx.Conn, existing, kept []client.
 				drops = append(drops, "DROP TABLE "+client.Table(definition.Name)+cascade)
 			}
 		}
-		tables, quoted = append(tables, definition.Name), append(quoted, client.Table(definition.Name))
+		// Frozen buckets take no lock, and come only from their table.
+		if tables = append(tables, definition.Name); definition.Kind != client.FrozenTable {
+			quoted = append(quoted, client.Table(definition.Name))
+		}
 	}
 	if len(tables) == 0 {
 		return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(pgx.Tx) error { return then() })

@@ -11,10 +11,13 @@ import (
 // streams is some connections, to different nodes, that stay open between jobs. Making one takes longer than copying a small file.
 type streams chan *client.Link
 
-func newStreams(target client.Target, count int) streams {
+func newStreams(target client.Target, count int) streams { return newStreamsAt(target, count, 1) }
+
+// newStreamsAt starts each so many nodes after the one before.
+func newStreamsAt(target client.Target, count, apart int) streams {
 	s := make(streams, max(1, count))
 	for nth := range cap(s) {
-		s <- &client.Link{Target: target, Nth: nth}
+		s <- &client.Link{Target: target, Nth: nth * apart}
 	}
 	return s
 }

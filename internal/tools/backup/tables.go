@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -42,7 +43,7 @@ func familiesOf(tables []string, definitions []client.Definition) (members []str
 	return members
 }
 
-// narrow leaves only some tables in a manifest, with their companions, sequences and settings.
+// narrow leaves only some tables in a manifest, with their companions, sequences and settings, and the foreign keys that refer to them.
 func (m *Manifest) narrow(tables []string) error {
 	members := familiesOf(tables, m.Definitions)
 	for _, table := range tables {
@@ -52,7 +53,7 @@ func (m *Manifest) narrow(tables []string) error {
 	}
 	m.Parts = slices.DeleteFunc(m.Parts, func(part Part) bool { return !slices.Contains(members, part.Table) })
 	m.Definitions = slices.DeleteFunc(m.Definitions, func(d client.Definition) bool {
-		return !slices.ContainsFunc(members, func(table string) bool { return belongsTo(d, table) })
+		return !slices.ContainsFunc(members, func(table string) bool { return belongsTo(d, table) }) && !slices.Contains(members, ruleOf(d).parent)
 	})
 	return nil
 }
@@ -91,45 +92,29 @@ func (s *schemaMaker) replaceTables(ctx context.Context, connection *pgx.Conn, b
 		}
 	}
 	names = append(names, familiesOf(names, before)...)
-	replaced := slices.DeleteFunc(slices.Clone(before), func(d client.Definition) bool { return !slices.Contains(names, d.Name) })
-	if i := slices.IndexFunc(replaced, func(d client.Definition) bool { return d.Kind == client.Rollup }); i >= 0 {
-		return fmt.Errorf("the cluster's roll-up %s would be lost; rename it and its table first%s", client.Quote(replaced[i].Name), rebinding(before, names))
+	replaced := slices.DeleteFunc(slices.Clone(before), func(d client.Definition) bool { return !slices.Contains(names, d.Name) || manifest.hasRollup(d) })
+	if i := slices.IndexFunc(replaced, isRollup); i >= 0 {
+		return fmt.Errorf("the cluster's roll-up %s would be lost, as the backup lacks it or defines it otherwise; drop it, or rename it and its table first%s",
+			client.Quote(replaced[i].Name), rebinding(before, names))
 	}
 	if err := checkUnreferred(before, names); err != nil {
 		return err
 	}
 	// A table of rows that is as the backup has it stays, and with it the roll-ups that join it.
 	kept := slices.DeleteFunc(slices.Clone(replaced), func(d client.Definition) bool {
-		return d.Kind != client.RowTable || !slices.Contains(manifest.Definitions, d) || hasRules(before, d.Name)
+		isJoined := slices.ContainsFunc(viewsOf(before, []string{d.Name}), isRollup)
+		return d.Kind != client.RowTable || !slices.Contains(manifest.Definitions, d) || hasRules(before, d.Name) && !isJoined
 	})
 	columns, err := columnsOf(ctx, connection, replaced)
 	if err != nil {
 		return err
 	}
 	return dropAll(ctx, connection, replaced, kept, len(viewsOf(before, names)) > 0, " CASCADE", func() error {
-		left, err := client.Definitions(ctx, connection)
-		if err != nil {
+		if err := dropRules(ctx, connection, before, kept); err != nil {
 			return err
 		}
-		isLeft := func(name string) bool {
-			return slices.ContainsFunc(left, func(d client.Definition) bool { return d.Name == name })
-		}
-		views, err := s.droppedViews(ctx, before, names, isLeft)
-		if err != nil {
+		if err := s.makeAgain(ctx, connection, before, kept, names, columns); err != nil {
 			return err
-		}
-		needed := append(slices.DeleteFunc(inCreationOrder(manifest.Definitions), func(d client.Definition) bool { return slices.Contains(kept, d) }), views...)
-		needed = append(needed, manifest.presentAccess(before)...)
-		// A table that was renamed keeps the names of its sequences.
-		sequences := slices.DeleteFunc(slices.Clone(manifest.Definitions), func(d client.Definition) bool { return isLeft(d.Name) })
-		for _, d := range needed {
-			_, err := connection.Exec(ctx, s.statement(d, sequences))
-			if err == nil && d.Kind == client.View {
-				err = checkMeaning(ctx, connection, d, columns)
-			}
-			if err != nil {
-				return fmt.Errorf("%s cannot be made again: %w", client.Quote(d.Name), err)
-			}
 		}
 		// A restore that is run again finds only what this one has stored.
 		if err := raiseCounters(ctx, connection, manifest, s.counters, nil); err != nil {
@@ -147,4 +132,73 @@ func (s *schemaMaker) replaceTables(ctx context.Context, connection *pgx.Conn, b
 		// The locks keep writers out of those that stay only until the commit.
 		return s.closeTables(ctx, connection, kept)
 	})
+}
+
+// makeAgain makes the manifest's tables that were not kept, and the views that went with those of some names. Those had some columns before.
+func (s *schemaMaker) makeAgain(ctx context.Context, connection *pgx.Conn, before, kept []client.Definition, names []string, columns map[string][]column) error {
+	left, err := client.Definitions(ctx, connection)
+	if err != nil {
+		return err
+	}
+	isLeft := func(name string) bool {
+		return slices.ContainsFunc(left, func(d client.Definition) bool { return d.Name == name })
+	}
+	views, err := s.droppedViews(ctx, before, names, isLeft)
+	if err != nil {
+		return err
+	}
+	needed := slices.DeleteFunc(inCreationOrder(s.manifest.Definitions), func(d client.Definition) bool { return slices.Contains(kept, d) })
+	needed = slices.Concat(needed, slices.DeleteFunc(views, s.manifest.hasRollup), s.manifest.presentAccess(before))
+	if err := checkPlantsKept(before, needed); err != nil {
+		return err
+	}
+	// A table that was renamed keeps the names of its sequences.
+	sequences := slices.DeleteFunc(slices.Clone(s.manifest.Definitions), func(d client.Definition) bool { return isLeft(d.Name) })
+	for _, d := range needed {
+		_, err := connection.Exec(ctx, s.statement(d, sequences))
+		if err == nil && d.Kind == client.View {
+			err = checkMeaning(ctx, connection, d, columns)
+		}
+		if err != nil {
+			return fmt.Errorf("%s cannot be made again: %w", client.Quote(d.Name), err)
+		}
+	}
+	return nil
+}
+
+func isRollup(d client.Definition) bool { return d.Kind == client.Rollup }
+
+// hasRollup reports whether a definition is that of a roll-up which the manifest makes just so.
+func (m *Manifest) hasRollup(d client.Definition) bool {
+	return isRollup(d) && slices.Contains(m.Definitions, d)
+}
+
+// reviewReplaced ends a restore of some tables. It notes what those have lost, and refreshes the views that still show their former rows.
+func (s *schemaMaker) reviewReplaced(ctx context.Context, connection *pgx.Conn) error {
+	present, err := client.Definitions(ctx, connection)
+	if err != nil {
+		return err
+	}
+	restored := slices.Collect(maps.Keys(s.closed))
+	s.manifest.Dropped = nil
+	for _, d := range s.found {
+		isOption := d.Kind == client.Rule || d.Kind == client.Retention || d.Kind == client.Setting
+		isGone := !slices.Contains(present, d) && !slices.Contains(s.manifest.Definitions, d)
+		if isOption && isGone && slices.ContainsFunc(restored, func(table string) bool { return belongsTo(d, table) }) {
+			s.manifest.Dropped = append(s.manifest.Dropped, d.Statement)
+		}
+	}
+	// Views follow what they read.
+	for _, d := range present {
+		if d.Kind != client.View || len(viewsOf([]client.Definition{d}, restored)) == 0 {
+			continue
+		}
+		if restored = append(restored, d.Name); viewNoun(d) != "VIEW" {
+			// One that fails says so to its readers.
+			if _, err := connection.Exec(ctx, "REFRESH MATERIALIZED VIEW "+client.Table(d.Name)); err != nil && client.Code(err) == "" {
+				return err
+			}
+		}
+	}
+	return nil
 }

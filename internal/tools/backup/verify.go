@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/export"
 	"shoal/internal/system/durable"
 	"shoal/internal/system/objects"
 )
@@ -82,7 +85,7 @@ func (w *watchedReader) Read(data []byte) (int, error) {
 
 var errDamaged = errors.New("damaged or incomplete")
 
-// Verify checks every byte of the backups at an address or, if At is set, of one. It returns how many are sound.
+// Verify checks every byte of the backups at an address or, if At is set, of one, and replays their changes. It returns how many are sound.
 func Verify(ctx context.Context, address string, options Options) (sound int, failures error) {
 	store, names, err := options.openBackups(ctx, address)
 	if err != nil {
@@ -99,10 +102,7 @@ func Verify(ctx context.Context, address string, options Options) (sound int, fa
 	for _, name := range slices.Backward(names) {
 		manifest, err := readManifest(ctx, store, name)
 		if err == nil {
-			err = manifest.addLog(ctx, store)
-		}
-		if err == nil {
-			if err = v.verify(ctx, manifest); err == nil {
+			if err = v.verifyWithLog(ctx, manifest); err == nil {
 				sound++
 			} else if !errors.Is(err, errDamaged) {
 				return sound, errors.Join(failures, err)
@@ -111,4 +111,61 @@ func Verify(ctx context.Context, address string, options Options) (sound int, fa
 		failures = errors.Join(failures, err)
 	}
 	return sound, failures
+}
+
+// verifyWithLog also checks a backup's later moments, as a restore would.
+func (v *verifier) verifyWithLog(ctx context.Context, base *Manifest) error {
+	log, err := openLog(ctx, v.store, base)
+	if err != nil {
+		return err
+	}
+	all := *base
+	all.Parts = slices.Clone(base.Parts)
+	for _, f := range log.files {
+		all.Parts = append(all.Parts, f.Part)
+	}
+	// A file that cannot be read is named along with any other damage.
+	all.Parts, err = log.appendCopies(ctx, all.Parts)
+	if err = cmp.Or(v.verify(ctx, &all), err); err != nil {
+		return err
+	}
+	for _, end := range log.ends() {
+		if err := v.verifyBranch(ctx, log, end); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// verifyBranch finds the parts of each moment up to some file's last, and replays the changes of that one.
+func (v *verifier) verifyBranch(ctx context.Context, log changeLog, end logFile) error {
+	chain, err := log.leadingTo(ctx, end)
+	if err != nil {
+		return err
+	}
+	last, stored := moment{log: log, files: chain}, copies{}
+	stored.note(log.base.asFirstMoment())
+	err = last.eachFile(ctx, v.options.Streams, func(f logFile, file io.Reader) error {
+		return f.eachMoment(file, nil, func(encoded []byte) (err error) {
+			if last.Manifest, err = decodeMoment(encoded); err != nil {
+				return err
+			}
+			stored.note(last.Manifest)
+			if last.Parts, err = stored.partsFor(last.Manifest); err != nil {
+				return log.base.damaged(err)
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	scratch := &staging{Store: v.store}
+	defer scratch.discard()
+	if err := last.replay(ctx, scratch, corrections.EveryTime, v.options.Streams); errors.Is(err, export.ErrMisfit) {
+		return log.base.damaged(err)
+	} else if err != nil {
+		return fmt.Errorf("the changes after the backup of %s could not be checked: %w", log.base.TakenAt.UTC().Format(time.RFC3339), err)
+	}
+	return nil
 }

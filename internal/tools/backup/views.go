@@ -39,7 +39,7 @@ func (s *schemaMaker) droppedViews(ctx context.Context, before []client.Definiti
 	views := droppedOf(before)
 	if !slices.Equal(views, droppedOf(stored)) {
 		return nil, errors.New("another session has just changed a view, so nothing was restored; run this again")
-	} else if i := slices.IndexFunc(views, func(d client.Definition) bool { return d.Kind == client.Rollup }); i >= 0 {
+	} else if i := slices.IndexFunc(views, func(d client.Definition) bool { return isRollup(d) && !s.manifest.hasRollup(d) }); i >= 0 {
 		return nil, fmt.Errorf("the cluster's roll-up %s would be lost, as it joins a table that the backup defines otherwise; rename that table first%s", client.Quote(views[i].Name),
 			rebinding(before, replaced))
 	}

@@ -92,7 +92,10 @@ func setText(to *string) func(string) error {
 
 const momentLayout = "2006-01-02T15:04:05.000Z"
 
-// follow tells when the log starts to grow, and why it has stopped.
+// usualLag is how far a follower may be behind without a warning.
+const usualLag = 10 * time.Second
+
+// follow tells when the log starts to grow, when it is behind, and why it has stopped.
 func follow(command *cobra.Command, f backup.Follower) error {
 	var mu sync.Mutex
 	var reached time.Time
@@ -117,6 +120,20 @@ func follow(command *cobra.Command, f backup.Follower) error {
 		if err.Error() != trouble {
 			trouble = err.Error()
 			command.PrintErrf("%s: will try again after: %v\n", time.Now().UTC().Format(momentLayout), err)
+		}
+	}
+	var warned time.Time
+	f.Lagging = func(lag time.Duration) {
+		const repeatAfter = 30 * time.Second
+		mu.Lock()
+		defer mu.Unlock()
+		switch now := time.Now(); {
+		case lag > usualLag && now.Sub(warned) >= repeatAfter:
+			warned = now
+			command.PrintErrf("%s: the changes of the last %v are not saved yet\n", now.UTC().Format(momentLayout), lag.Round(time.Second))
+		case lag <= usualLag && !warned.IsZero():
+			warned = time.Time{}
+			command.PrintErrf("%s: has caught up\n", now.UTC().Format(momentLayout))
 		}
 	}
 	err := f.Run(command.Context())
@@ -192,6 +209,9 @@ func withTransfer(run transfer, verb string, options *backup.Options, command *c
 		if gap := options.Lacks(manifest); gap > 0 {
 			command.PrintErrf("that is %v before --at, as no later moment up to then was saved; see shoal backup list\n", gap.Round(time.Second))
 		}
+		if late := options.Overshoots(manifest); late >= time.Second {
+			command.PrintErrf("that is %v after --at, as there is no backup from before then\n", late.Round(time.Second))
+		}
 		printNotes(command, manifest, !options.NoUsers && options.Tables == nil)
 		return err
 	})
@@ -216,6 +236,9 @@ func printNotes(command *cobra.Command, manifest *backup.Manifest, wantsUsers bo
 	if !manifest.Extended {
 		command.PrintErrln("the backup comes from nodes of an earlier release, which do not list every stretch that a DELETE has removed; " +
 			"once it is restored, a table that stores late readings may take deleted ones again")
+	}
+	for _, statement := range manifest.Dropped {
+		fmt.Fprintf(out, "the table that was replaced had this, and the backup does not; if you want it, run: %s\n", statement)
 	}
 	for _, statement := range manifest.Withheld {
 		fmt.Fprintf(out, "a retention would hide some of those readings, so it is NOT set; when you want it, run: %s\n", statement)

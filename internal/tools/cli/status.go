@@ -35,6 +35,8 @@ const (
 	waitsQuery = `SELECT node_id AS node, machine, problem,
 			(SELECT 'shoal vouch ' || string_agg(node_id::text, ' ' ORDER BY node_id) FROM shoal.nodes WHERE problem LIKE 'waits for %') AS "unless rolled back run"
 		FROM shoal.nodes WHERE problem LIKE 'waits for %' ORDER BY node_id`
+	followedQuery = `SELECT place, saved_until AS "saved until", greatest(extract(epoch FROM now() - saved_until), 0)::bigint AS "lag s",
+			CASE WHEN saved_until < now() - interval '10 s' THEN 'is behind, or has stopped' END AS problem FROM shoal.followed_backups ORDER BY place`
 	// Zones of one region are under 5 ms apart. A node of the release before lacks the problem of an archive.
 	warningsQuery = `SELECT format('nodes are up to %s ms apart, and every statement waits for such round trips; keep a cluster in one region',
 				round(max(farthest_peer_ms))) AS warning
@@ -52,10 +54,14 @@ const (
 // section is a table of the status, with its key in JSON.
 type section struct{ key, title, query string }
 
+// mayLack reports whether the status goes on without the section. That of backups needs a majority, and a node of this release.
+func (s section) mayLack(err error) bool { return s.query == followedQuery && client.Code(err) != "" }
+
 var statusSections = []section{
 	{"nodes", "Nodes", nodesQuery}, {"hottest_ranges", "Hottest ranges", hottestQuery}, {"missing_keepers", "Keepers that the clock lacks", clockQuery},
 	{"weak_ranges", "Ranges that lack replicas", weakQuery}, {"weak_segments", "History that lacks copies", segmentsQuery},
-	{"waiting_nodes", "Nodes that cannot prove their disks current", waitsQuery}, {"warnings", "Warnings", warningsQuery},
+	{"waiting_nodes", "Nodes that cannot prove their disks current", waitsQuery}, {"followed_backups", "Backups that follow", followedQuery},
+	{"warnings", "Warnings", warningsQuery},
 }
 
 func newStatusCommand() *cobra.Command {
@@ -74,7 +80,9 @@ func newStatusCommand() *cobra.Command {
 				return printJSON(command.Context(), command.OutOrStdout(), connection)
 			}
 			for _, s := range statusSections {
-				if err := printSection(command.Context(), command.OutOrStdout(), connection, s.title, s.query); err != nil {
+				if err := printSection(command.Context(), command.OutOrStdout(), connection, s.title, s.query); s.mayLack(err) {
+					fmt.Fprintf(command.OutOrStdout(), "%s: not known\n", s.title)
+				} else if err != nil {
 					return err
 				}
 			}
@@ -98,7 +106,7 @@ func printJSON(ctx context.Context, out io.Writer, connection *pgx.Conn) error {
 			}
 			return named, err
 		})
-		if err != nil {
+		if err != nil && !s.mayLack(err) {
 			return err
 		}
 	}

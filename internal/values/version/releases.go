@@ -7,7 +7,7 @@ const (
 	// MetaFormat is that of the meta range's saved state.
 	MetaFormat = 4
 	// BackupFormat is that of a backup's manifest and parts.
-	BackupFormat = 5
+	BackupFormat = 6
 )
 
 // Release is a row of the one table of formats and versions, which docs/operate/upgrading.md repeats.

@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"shoal/internal/storage/export"
+	"shoal/internal/values/version"
+)
+
+// A log must hold one history. A cluster that is put back to an image soon has the log's stamps again, for other changes.
+// So each moment names its follower, which leaves a mark in the cluster. No moment follows one whose mark the cluster lacks.
+
+var (
+	errWentBack = errors.New("the cluster lacks some of the changes that were saved, or has forgotten them, so it needs a new backup")
+	errUnmarked = errors.New("the changes that were saved are from before shoal upgrade finalize, and do not name their history, so the cluster needs a new backup")
+)
+
+// isMarked reports whether a moment's follower has left a mark for it.
+func (m *Manifest) isMarked() bool { return m.Follower != "" && m.Moment.Version >= version.V8 }
+
+// checkStart fails if the last moment may be of another history, and no mark can tell.
+func (w *logWriter) checkStart(ctx context.Context) error {
+	switch {
+	case w.last.isMarked() || w.last.Follower == w.sampler.follower:
+		return nil
+	case w.last.Moment.Stamp != w.base.Moment.Stamp:
+		return errUnmarked
+	}
+	isOwn, err := ownsBackup(ctx, w.Target, w.base)
+	if err == nil && !isOwn {
+		return errWentBack
+	}
+	return err
+}
+
+// leaveMark comes after all that the next moment needs has been read. It fails unless the cluster has the mark of the last.
+func (w *logWriter) leaveMark(ctx context.Context, connection *pgx.Conn, next *Manifest) error {
+	if !next.isMarked() {
+		return nil
+	}
+	var earlier string
+	if w.last.isMarked() {
+		earlier = w.last.Follower
+	}
+	mark, _ := json.Marshal(export.Mark{Follower: next.Follower, Stamp: next.Moment.Stamp, Place: w.store.String(), Saved: w.savedUntil})
+	var isLeft bool
+	err := connection.QueryRow(ctx, "SELECT shoal.mark_moment($1, $2, $3)", string(mark), earlier, int64(w.last.Moment.Stamp)).Scan(&isLeft)
+	if err == nil && !isLeft {
+		return errWentBack
+	}
+	return err
+}
+
+// checkEvery is how often a follower makes sure that the place still has its files.
+const checkEvery = time.Minute
+
+// checkSaved fails if the place has lost one, as no later moment could then be restored.
+func (w *logWriter) checkSaved(ctx context.Context) error {
+	if time.Since(w.checked) < checkEvery || w.savedFile == backupLink {
+		return nil
+	}
+	w.checked = time.Now()
+	log, err := openLog(ctx, w.store, w.base)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(log.files, func(f logFile) bool { return f.link() == w.savedFile })
+	if i < 0 {
+		return w.base.damaged(errLogBroken)
+	}
+	_, err = log.leadingTo(ctx, log.files[i])
+	return err
+}
