@@ -111,7 +111,9 @@ func lookUp(ctx context.Context, bucket *archive.Archive, bin segment.Bin, entri
 		})
 	}
 	err = reading.Wait()
-	slices.SortStableFunc(lost, func(a, b sealed.Entry) int { return cmp.Or(slices.Compare(a.ID[:], b.ID[:]), cmp.Compare(a.Span.Start, b.Span.Start)) })
+	slices.SortStableFunc(lost, func(a, b sealed.Entry) int {
+		return cmp.Or(slices.Compare(a.ID[:], b.ID[:]), cmp.Compare(a.Span.Start, b.Span.Start))
+	})
 	return present, lost, err
 }
 
