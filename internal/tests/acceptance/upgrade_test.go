@@ -3,6 +3,7 @@ package acceptance
 import (
 	"archive/tar"
 	"errors"
+	"fmt"
 	"io"
 	"net/url"
 	"os"
@@ -27,7 +28,17 @@ const firstRelease, secondRelease, firstWithSegments release = "da6b425", "8c189
 // unfinalized is release 0.5.0 at cluster version 5.
 const unfinalized, firstOfVersion6 release = "0.5.0-unfinalized", "0.5.0"
 
-var releases = []release{firstRelease, secondRelease, "aa28e93", firstWithSegments, unfinalized, firstOfVersion6}
+const firstOfVersion7 release = "0.6.0"
+
+var releases = []release{firstRelease, secondRelease, "aa28e93", firstWithSegments, unfinalized, firstOfVersion6, firstOfVersion7}
+
+// clusterVersion is the one at which this program serves the release's data, until it is finalized.
+func (r release) clusterVersion() version.Cluster {
+	if r.has(firstOfVersion7) {
+		return version.V7
+	}
+	return version.V6
+}
 
 // has reports whether the release's data includes what an earlier one could first hold.
 func (r release) has(earlier release) bool {
@@ -148,6 +159,19 @@ func (r release) expectWritesWork(t *testing.T, c *cluster, accounts string) {
 		t.Errorf("a post for a renamed table got %d %s", status, reply)
 	}
 	s.expect("heat", "SELECT sensor FROM kilns")
+	if r.has(firstOfVersion7) {
+		expectRulesAndFeedsWork(s)
+	}
+}
+
+func expectRulesAndFeedsWork(s session) {
+	s.refuse("23505", "INSERT INTO recipes VALUES ('twin', 1)")
+	s.refuse("23514", "INSERT INTO recipes VALUES ('none', 0)")
+	s.refuse("23503", "INSERT INTO lots VALUES ('p1', 'l1', 'd1', 100, 'old')")
+	position := s.must("SELECT position FROM shoal.changes('recipes', after => 'now')")
+	s.must("DELETE FROM recipes WHERE name = 'soft'")
+	s.expect("-1|soft", "SELECT diff, name FROM shoal.changes('recipes', after => $1)", position)
+	s.await("hard|25", "TABLE lot_counts")
 }
 
 // as returns the cluster for the holder of a token that is in a file.
@@ -189,6 +213,10 @@ func (r release) expectAccess(t *testing.T, c *cluster, dir string) {
 	limited, err := login("contractor", "a fourth long one")
 	check(t, err)
 	limited.expect("p1", "SELECT DISTINCT plant FROM readings")
+	if r.has(firstOfVersion7) {
+		limited.expect("2|first", "SELECT (SELECT count(*) FROM recipes), manager FROM sites")
+		limited.refuse("42501", "TABLE lot_counts")
+	}
 	mapped := c.as(t, dir, "mapped-token")
 	for site, want := range map[string]int{"berlin": 204, "p1": 403} {
 		if status, reply := mapped.post(t, 2, "watts,machine=m1,site="+site+" value=1"); status != want {
@@ -213,7 +241,7 @@ func TestReleasedClusterOpensWhole(t *testing.T) {
 				}
 				c.connect(t, 0).expect("2", "SELECT count(*) FROM shoal.ranges WHERE start_key IN ('/p1/l1/d1', '/p2/l1/d5')")
 				r.expectAccess(t, c, dir)
-				c.connect(t, 0).await("4|6", "SELECT count(*), max(cluster_version) FROM shoal.nodes, shoal.cluster WHERE version = $1", version.Own().Release)
+				c.connect(t, 0).await(fmt.Sprintf("4|%d", r.clusterVersion()), "SELECT count(*), max(cluster_version) FROM shoal.nodes, shoal.cluster WHERE version = $1", version.Own().Release)
 				if ending == "stopped" {
 					mustShoal(t, "upgrade", "finalize", "--cluster", dir)
 				}
