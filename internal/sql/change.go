@@ -260,13 +260,15 @@ type changeBatch struct {
 	keyPrefix []byte
 	keyLimit  int
 	plants    catalog.Plants
-	anySize   bool
+	// anySize lets in rows past the limit, and anyPadding keys that hasPaddedKey.
+	anySize, anyPadding bool
 	// hidden is set once the rows are those that a retention hides.
 	hidden bool
 }
 
 func (c *change) newBatch(x *execution, kind bind.ChangeKind) *changeBatch {
-	b := &changeBatch{table: c.Table, kind: kind, keepsOld: !x.alone() || c.Table.Rules.Any(), payer: x.session, plants: x.plants, keyLimit: maxKeyBytes, anySize: c.AnySize}
+	b := &changeBatch{table: c.Table, kind: kind, keepsOld: !x.alone() || c.Table.Rules.Any(), payer: x.session, plants: x.plants, keyLimit: maxKeyBytes}
+	b.anySize, b.anyPadding = c.AnySize, c.AnySize
 	if c.Joins {
 		b.seen = map[commit.RowID]bool{}
 	}
@@ -314,7 +316,7 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 			}
 			r.newID = commit.Identify(b.table, r.new)
 			// A key that is stored already, or is being restored, stays as it is.
-			if r.newID != r.oldID && !b.anySize && hasPaddedKey(b.table, r.new) {
+			if r.newID != r.oldID && !b.anyPadding && hasPaddedKey(b.table, r.new) {
 				return sqlstate.NotSupported("a trailing space in a primary key of type bpchar with no length")
 			}
 			if len(r.newID.Key) > b.keyLimit || !b.anySize && types.RowFootprint(r.new) > maxRowBytes {

@@ -1,16 +1,15 @@
 package sql
 
 import (
-	"context"
-	"reflect"
+	"cmp"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/audit"
+	"shoal/internal/sql/backup"
 	"shoal/internal/sql/bind"
-	"shoal/internal/sql/commit"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/rules"
 	"shoal/internal/values/catalog"
@@ -18,17 +17,17 @@ import (
 )
 
 // This file holds a table's rows to a new definition. The definition locks the table, and the work is part of its transaction.
-// Only a statement that is a whole transaction builds its indexes first, beside others' writes.
 
 // defineWithRows carries out a definition, and whatever that asks of stored rows.
 func (x *execution) defineWithRows(s *define.Statement, action audit.Action, text string) (err error) {
 	if x.alone() {
+		var begun []rules.Demands
 		defer func() {
 			if err != nil {
-				x.dropBuilding(s.Built)
+				x.dropBuilding(begun)
 			}
 		}()
-		if err := x.buildAhead(s, action, text); err != nil {
+		if begun, err = x.buildAhead(s, action, text); err != nil {
 			return err
 		}
 	}
@@ -57,14 +56,35 @@ func (x *execution) conform(s *define.Statement, before *catalog.Catalog) error 
 		err.Hint = "Its snapshot may not show them all. Use READ COMMITTED."
 		return err
 	}
+	if err := x.checkWhole(before, demands, s.Rewrite); err != nil {
+		return err
+	}
 	backend.TimesheetOf(x.ctx).ExpectManySteps()
 	defer x.session.hold(x.snapshot).drop()
+	// The rows that are stored again may need a parent's new index, and may be the parents of others.
+	if err := x.keeper(&t.Writes).MeetOwn(demands); err != nil {
+		return err
+	}
 	if s.Rewrite != nil {
 		if err := x.rewriteRows(s, before.Tables[s.Rewrite.Table], x.catalog.Tables[s.Rewrite.Table]); err != nil {
 			return err
 		}
 	}
-	return x.keeper(&t.Writes).Meet(demands)
+	return x.keeper(&t.Writes).MeetKeys(demands)
+}
+
+// checkWhole refuses to judge or copy the rows of a table of which a restore has stored only some. The rewrite may be nil.
+func (x *execution) checkWhole(before *catalog.Catalog, demands []rules.Demands, rewrite *define.Rewrite) (err error) {
+	for _, d := range demands {
+		for _, table := range d.Reads(x.catalog) {
+			err = cmp.Or(err, x.session.restore.Check(before, table))
+		}
+	}
+	if rewrite != nil {
+		// Not even the restore's own session may, since the copy would be open.
+		err = cmp.Or(err, new(backup.Restore).Check(before, before.Tables[rewrite.Table]))
+	}
+	return err
 }
 
 // rewriteRows inserts a table's rows under its new id.
@@ -74,8 +94,15 @@ func (x *execution) rewriteRows(s *define.Statement, from, to *catalog.Table) er
 	if err != nil {
 		return err
 	}
-	c := &change{Change: &bind.Change{Kind: bind.Insert, Table: to, AnySize: true}}
+	c := &change{Change: &bind.Change{Kind: bind.Insert, Table: to}}
 	batch := c.newBatch(x, bind.Insert)
+	// What a restore has let in may stay, as long as it stays the same.
+	isRetyped := func(at int) bool {
+		_, found := s.Rewrite.Using[at]
+		return found
+	}
+	batch.anySize = len(s.Rewrite.Using) == 0
+	batch.anyPadding = slices.Equal(from.PrimaryKey, to.PrimaryKey) && !slices.ContainsFunc(to.PrimaryKey, isRetyped)
 	if err = x.keeper(writes).Run(converted, batch.add); err == nil {
 		err = c.addTo(x, writes, batch.changes)
 	}
@@ -85,105 +112,4 @@ func (x *execution) rewriteRows(s *define.Statement, from, to *catalog.Table) er
 		return &tooLarge
 	}
 	return err
-}
-
-// buildAhead stores the indexes that a definition would add to stored columns as Building, and fills them.
-func (x *execution) buildAhead(s *define.Statement, action audit.Action, text string) error {
-	planned := x.foreseeIndexes(s)
-	if planned == nil {
-		return nil
-	}
-	if err := x.audited.AnnounceText(x.ctx, x.session.actor(), action, text); err != nil {
-		return err
-	}
-	if err := x.startBuilding(planned); err != nil {
-		return err
-	}
-	building := map[*catalog.Table][]*catalog.Index{}
-	for _, d := range planned {
-		table := x.catalog.Tables[d.Table.Name]
-		for i := 0; table != nil && i < len(table.Rules.Indexes); i++ {
-			index := &table.Rules.Indexes[i]
-			if index.Building && slices.ContainsFunc(d.Indexes, func(own *catalog.Index) bool { return own.Name == index.Name }) {
-				building[table], s.Built = append(building[table], index), append(s.Built, index.ID)
-			}
-		}
-	}
-	held := x.session.hold(x.snapshot)
-	defer held.drop()
-	for table, indexes := range building {
-		if err := x.keeper(&commit.WriteSet{}).Fill(&x.session.engine.committer, x.session.author(nil), table, indexes); err != nil {
-			return err
-		}
-	}
-	x.ctx = backend.Afresh(x.ctx)
-	return x.renewCatalog()
-}
-
-// foreseeIndexes tries a definition on a copy of the catalog. If that fails, so will the statement.
-func (x *execution) foreseeIndexes(s *define.Statement) (planned []rules.Demands) {
-	if s.Tree.GetIndexStmt() == nil && s.Tree.GetAlterTableStmt() == nil && s.Tree.GetCreateStmt() == nil && s.Tree.GetReindexStmt() == nil {
-		return nil
-	}
-	tried := x.catalog.Clone()
-	tried.NextTableID = catalog.FirstPrivateID
-	if _, err := x.completed(s).Apply(tried); err != nil {
-		return nil
-	}
-	for _, d := range rules.DemandsOf(x.catalog, tried) {
-		stored := x.catalog.Tables[d.Table.Name]
-		d.Indexes = slices.DeleteFunc(d.Indexes, func(index *catalog.Index) bool {
-			// The statement may also drop what has the name.
-			named := slices.ContainsFunc(stored.Rules.Indexes, func(old catalog.Index) bool { return old.Name == index.Name && !old.Building })
-			return named || slices.Max(index.Columns) >= len(stored.Columns)
-		})
-		if d.Table = stored; len(d.Indexes) > 0 {
-			planned = append(planned, d)
-		}
-	}
-	return planned
-}
-
-// startBuilding commits some indexes as Building. Its lock ends the writes that do not know of them.
-func (x *execution) startBuilding(planned []rules.Demands) error {
-	err := x.editPrivately(func(c *catalog.Catalog) error {
-		for _, d := range planned {
-			table := c.Tables[d.Table.Name]
-			if !reflect.DeepEqual(table, d.Table) {
-				return sqlstate.LostConflict()
-			}
-			for _, index := range d.Indexes {
-				building := *index
-				building.ID, building.Building = c.NewID(), true
-				building.Lost = slices.ContainsFunc(table.Rules.Indexes, func(old catalog.Index) bool { return old.Name == index.Name && old.Lost })
-				table.Rules.Indexes = append(slices.DeleteFunc(slices.Clone(table.Rules.Indexes), func(old catalog.Index) bool { return old.Name == index.Name }), building)
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	t := &x.session.transaction
-	_, _, err = x.session.engine.committer.Save(x.ctx, &t.Work, committing{x.session}, x.session.author(nil))
-	if t.Work, x.session.recent = (commit.Work{}), (sharedSnapshot{}); err != nil {
-		return err
-	}
-	return x.renewCatalog()
-}
-
-// dropBuilding drops the indexes of a statement that has failed. If it cannot, they stay until they are dropped or made again.
-func (x *execution) dropBuilding(built []catalog.TableID) {
-	if built == nil {
-		return
-	}
-	x.session.abandonPending(backend.Forever)
-	_ = x.tidyCatalog(backend.Afresh(context.WithoutCancel(x.ctx)), func(c *catalog.Catalog) error {
-		for _, table := range c.Tables {
-			table.Rules.Indexes = append([]catalog.Index(nil), slices.DeleteFunc(slices.Clone(table.Rules.Indexes), func(index catalog.Index) bool {
-				return index.IsUnfinished() && slices.Contains(built, index.ID)
-			})...)
-		}
-		return nil
-	})
 }

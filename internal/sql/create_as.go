@@ -54,6 +54,9 @@ func (p *planner) planCreateAs(node *pg.CreateTableAsStmt) error {
 		if err := x.applyDefinition(new(*create), x.editPrivately); err != nil || existed || into.SkipData {
 			return "CREATE TABLE AS", err
 		}
+		source := x.source
+		source.Making = into.Rel.Relname
+		defer func() { source.Making = "" }()
 		err := x.runTree(insert, p.parameters)
 		return countTag("SELECT", x.rows), err
 	}

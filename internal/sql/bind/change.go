@@ -141,7 +141,7 @@ func (b *binder) defaultValue(c catalog.Column) (e plan.Expr) {
 	if c.Default == "" {
 		return plan.Const{Type: c.Type}
 	}
-	b.inStored("SELECT "+c.Default, nil, func(tree *pg.Node) {
+	b.inStored(expressionHead+c.Default, nil, func(tree *pg.Node) {
 		value := tree.GetSelectStmt().TargetList[0].GetResTarget().Val
 		e = b.assign(nowhere, b.expr(value, newScope(nil, namespace{}, clause{name: defaultClause})), c)
 	})

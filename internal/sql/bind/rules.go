@@ -52,16 +52,28 @@ func Breaches(c *catalog.Catalog, table *catalog.Table, checks []catalog.Check, 
 	input := b.rowsOf(table, stored)
 	var breaches []plan.Expr
 	for _, check := range checks {
-		b.inStored("SELECT "+check.Condition, nil, func(tree *pg.Node) {
-			condition := tree.GetSelectStmt().TargetList[0].GetResTarget().Val
-			breaches = append(breaches, &plan.Not{Arg: b.rowExpr(condition, table, input.Output(), checkClause, b.condition)})
-		})
+		breaches = append(breaches, &plan.Not{Arg: b.storedCheck(check, table, input.Output())})
 	}
 	for _, position := range notNull {
 		breaches = append(breaches, &plan.IsNull{Arg: input.Output()[position]})
 	}
 	found := &plan.Project{Input: filter(input, &plan.Or{Args: breaches}), Columns: plan.Map(breaches, b.project)}
 	return &plan.Limit{Input: found, Count: plan.Const{Type: types.Int8, Value: types.NewInt(1)}}, nil
+}
+
+func (b *binder) storedCheck(check catalog.Check, table *catalog.Table, row []plan.Column) (e plan.Expr) {
+	b.inStored(expressionHead+check.Condition, nil, func(tree *pg.Node) {
+		e = b.rowExpr(tree.GetSelectStmt().TargetList[0].GetResTarget().Val, table, row, checkClause, b.condition)
+	})
+	return e
+}
+
+// Defaults returns a query for the defaults of some of a table's columns, once for each row of InputTable.
+func Defaults(table *catalog.Table, positions []int) (_ plan.Node, err error) {
+	defer catch(&err)
+	b := newBinder(nil, &parse.Statement{})
+	values := plan.Map(positions, func(at int) plan.Projection { return b.project(b.defaultValue(table.Columns[at])) })
+	return &plan.Project{Input: b.rowsOf(table, false), Columns: values}, nil
 }
 
 func (b *binder) rowsOf(table *catalog.Table, stored bool) plan.Node {

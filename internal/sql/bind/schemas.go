@@ -76,7 +76,11 @@ func (b *binder) searched() []string {
 // relationSchema returns the schema of a relation that the statement names, or "" if the path has none that holds it.
 func (b *binder) relationSchema(node *pg.RangeVar) string {
 	b.checkDatabase(node.Location, node.Catalogname, node.Schemaname, node.Relname)
-	schema := schemaOf(b.catalog, b.searched(), node)
+	searched := b.searched()
+	if node.Relname == b.source.Making {
+		searched = slices.DeleteFunc(slices.Clone(searched), func(schema string) bool { return schema == pgcatalog.PublicSchema })
+	}
+	schema := schemaOf(b.catalog, searched, node)
 	if schema != "" && schema != schemaOf(b.catalog, pgcatalog.SearchPath{}.Searched(), node) {
 		b.checkNotKept(node.Location, schema, node.Relname)
 	}

@@ -64,9 +64,16 @@ func (d *Definitions) Draft() catalog.Draft { return catalog.Draft{Base: d.Base,
 
 // ApplyDraft makes a draft's changes in an editable catalog, unless they clash with others'.
 func ApplyDraft(c *catalog.Catalog, d catalog.Draft, now int64) error {
-	if clash := d.ApplyTo(c, now); clash != "" {
+	before := c.Clone()
+	clash, detail := d.ApplyTo(c, now), ""
+	if clash == "" && len(catalog.Draft{Base: d.Base, Edited: before}.Relations()) > 0 {
+		if broken := define.Validate(catalog.Draft{Base: before, Edited: c}); broken != nil {
+			clash, detail = "a table or view", "With both changes, "+sqlstate.From(broken).Message+"."
+		}
+	}
+	if clash != "" {
 		err := sqlstate.Errorf(sqlstate.Conflict, "could not serialize access due to a concurrent change of %s", clash)
-		err.Hint = sqlstate.RetryHint
+		err.Detail, err.Hint = detail, sqlstate.RetryHint
 		return err
 	}
 	return define.CheckSize(c)

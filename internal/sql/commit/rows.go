@@ -27,11 +27,19 @@ func (e *Committer) SaveRows(ctx context.Context, by backend.Author, work WorkFu
 	return e.saveRowsAfter(ctx, by, backend.Prelude{}, work)
 }
 
+// LastingError ends a Persist at once, whatever its cause's code.
+type LastingError struct{ Cause error }
+
+func (e LastingError) Error() string { return e.Cause.Error() }
+
 // Persist repeats a commit of some long work, which is safe to repeat, through locks, rivals and outages of up to persistFor.
 func Persist(ctx context.Context, save func(context.Context) error) error {
 	const persistFor, pause = 30 * time.Second, 100 * time.Millisecond
 	for began := time.Now(); ; {
 		err := save(backend.Afresh(ctx))
+		if lasting, ends := errors.AsType[LastingError](err); ends {
+			return lasting.Cause
+		}
 		passes := slices.ContainsFunc([]sqlstate.Code{sqlstate.Conflict, sqlstate.Overloaded, sqlstate.Unavailable, sqlstate.OutcomeUnknown}, func(code sqlstate.Code) bool { return sqlstate.Is(err, code) })
 		if !passes || time.Since(began) > persistFor || !wait.Sleep(ctx, pause) {
 			return unseen(ctx, err)

@@ -1,7 +1,6 @@
 package define
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -52,7 +51,7 @@ func (e *editor) alterColumn(table *catalog.Table, command *pg.AlterTableCmd) (e
 	case pg.AlterTableType_AT_DropNotNull:
 		if slices.Contains(table.PrimaryKey, at) {
 			return sqlstate.Errorf(pgerrcode.InvalidTableDefinition, "column %q is in a primary key", c.Name)
-		} else if isIdentity {
+		} else if isIdentity && !slices.Contains(e.catalog.Restoring, table.ID) {
 			return errIdentity(table, c)
 		}
 		c.NotNull = false
@@ -96,17 +95,25 @@ func (e *editor) changeType(table *catalog.Table, at int, node *pg.ColumnDef) er
 	if using := node.RawDefault; !isWidening(c, &next) || using != nil && !e.isOwnValue(using, &next) {
 		c.Missing, e.rewrite(table).Using[at] = types.Null(), using
 	}
+	old := *table
+	old.Columns = slices.Clone(table.Columns)
+	if c.Default, err = bind.RetypedDefault(*c, next.Type); err != nil {
+		return err
+	}
 	c.Type, c.Modifiers = next.Type, next.Modifiers
-	if c.Sequence != nil {
-		return checkSequence(catalog.Column{Type: c.Type, Sequence: c.Sequence})
+	if err := checkSequence(catalog.Column{Type: c.Type, Sequence: c.Sequence}); err != nil {
+		return err
 	}
 	if _, err := bind.DefaultOf(*c); err != nil {
 		return sqlstate.Errorf(pgerrcode.DatatypeMismatch, "default for column %q cannot be cast automatically to type %s", c.Name, c.Type)
 	}
-	for _, index := range table.Rules.Indexes {
-		err = cmp.Or(err, checkIndexable(table, index.Columns))
+	table.Rules.Checks = slices.Clone(table.Rules.Checks)
+	for i := 0; i < len(table.Rules.Checks) && err == nil; i++ {
+		if check := &table.Rules.Checks[i]; slices.Contains(check.Columns, at) {
+			check.Condition, err = bind.RetypedCheck(e.catalog, *check, &old, table)
+		}
 	}
-	return cmp.Or(err, checkKeyTypes(table), checkStoredAlike(table))
+	return err
 }
 
 // checkUnviewed refuses to change the type of a column that a view reads.
@@ -165,24 +172,9 @@ func (e *editor) changeKey(table *catalog.Table, names []string) error {
 	}
 	if d.hasDeviceKey() {
 		table.Kind, table.ByPlant = catalog.RowTable, false
-	} else if err := checkPlantKey(table); err != nil {
-		return err
 	}
-	// A view may group by the key alone.
-	for _, view := range e.viewsOf(table.Name) {
-		if _, err := bind.UsesOf(e.catalog, view, table.Name); err != nil {
-			return sqlstate.Errorf(pgerrcode.DependentObjectsStillExist, "cannot change the primary key of %s because %s %s depends on it", table.Name, e.nounOf(view.Name), view.Name)
-		}
-	}
-	return e.checkRollups()
-}
-
-// checkStoredAlike refuses a change after which a table's key no longer goes with its kind.
-func checkStoredAlike(table *catalog.Table) error {
-	if d := (&draft{Table: table, key: table.ColumnNames(table.PrimaryKey)}); d.hasDeviceKey() == (table.Kind == catalog.GlobalTable) {
-		return sqlstate.NotSupported("changing whether a primary key starts with plant, line, device, which decides where its rows are stored,")
-	}
-	return checkPlantKey(table)
+	dropUnnamedUnfinished(table)
+	return nil
 }
 
 // alterSequence takes only the AS that follows a change of its column's type, since a sequence always has that.

@@ -64,6 +64,9 @@ func (e *editor) addFirstRules(table *catalog.Table, elements []*pg.Node) error 
 			return err
 		}
 	}
+	if err := e.nameKey(table, nil); err != nil {
+		return err
+	}
 	for _, rule := range rules {
 		var err error
 		switch rule.Contype {
@@ -84,6 +87,10 @@ func (e *editor) addFirstRules(table *catalog.Table, elements []*pg.Node) error 
 // copyRules carries out the INCLUDING CONSTRAINTS and INCLUDING INDEXES of a LIKE.
 func (e *editor) copyRules(table *catalog.Table, node *pg.TableLikeClause) error {
 	model := e.catalog.Tables[node.Relation.Relname]
+	if model == nil {
+		// A view has none.
+		return nil
+	}
 	for i := 0; i < len(model.Rules.Checks) && node.Options&likeConstraints != 0; i++ {
 		if err := e.mayHaveRule(table, len(table.Rules.Checks)); err != nil {
 			return err
@@ -136,7 +143,7 @@ func (e *editor) addConstraint(table *catalog.Table, node *pg.Constraint) error 
 	case node.NullsNotDistinct || len(node.Including) > 0 || node.Indexname != "" || len(node.Options) > 0 || node.Indexspace != "":
 		return sqlstate.NotSupported("NULLS NOT DISTINCT, INCLUDE, WITH or USING INDEX in a constraint")
 	case node.Conname != "" && table.HasConstraint(node.Conname):
-		return sqlstate.Errorf(pgerrcode.DuplicateObject, "constraint %q for relation %q already exists", node.Conname, table.Name)
+		return errConstraintExists(table, node.Conname)
 	}
 	switch node.Contype {
 	case pg.ConstrType_CONSTR_CHECK:
@@ -149,23 +156,34 @@ func (e *editor) addConstraint(table *catalog.Table, node *pg.Constraint) error 
 		if !table.HasHiddenKey() {
 			return errSecondKey(table)
 		}
-		return cmp.Or(e.changeKey(table, parse.Names(node.Keys)), e.nameKey(table, node))
+		if err := e.changeKey(table, parse.Names(node.Keys)); err != nil {
+			return err
+		}
+		return e.nameKey(table, node)
 	default:
 		return errConstraint(node)
 	}
 }
 
-// nameKey gives a primary key the name of its constraint. A cluster that cannot store that goes by the table's, as does a table of readings.
+// storesKeyName reports whether a table's primary key can have a name of its own. Otherwise it goes by the table's.
+func (e *editor) storesKeyName(table *catalog.Table) bool {
+	return e.catalog.ClusterVersion >= version.V7 && !e.holdsReadings(table)
+}
+
+// nameKey gives a primary key the name of its constraint, which may be nil. With none, it gets a number if its usual one is taken.
 func (e *editor) nameKey(table *catalog.Table, node *pg.Constraint) error {
-	switch {
-	case node.Deferrable:
+	isTaken := func(name string) bool { return e.isTakenBesideKeyOf(table, name) }
+	switch name := node.GetConname(); {
+	case node.GetDeferrable():
 		return sqlstate.NotSupported("DEFERRABLE on a constraint other than a foreign key")
-	case node.Conname == "" || e.catalog.ClusterVersion < version.V7 || e.holdsReadings(table):
-		return nil
-	case node.Conname != table.KeyName() && e.isTaken(node.Conname):
-		return errExists(node.Conname)
+	case !e.storesKeyName(table) || table.HasHiddenKey():
+	case name != "" && isTaken(name):
+		return errExists(name)
+	case name != "":
+		table.SetKeyName(name)
+	case isTaken(table.KeyName()):
+		table.SetKeyName(freeName(table, nil, "pkey", isTaken))
 	}
-	table.Rules.KeyName = node.Conname
 	return nil
 }
 
@@ -204,6 +222,10 @@ func (e *editor) addCheck(table *catalog.Table, node *pg.Constraint) error {
 	return err
 }
 
+func errConstraintExists(table *catalog.Table, name string) error {
+	return sqlstate.Errorf(pgerrcode.DuplicateObject, "constraint %q for relation %q already exists", name, table.Name)
+}
+
 func errNoConstraint(table *catalog.Table, name string) *sqlstate.Error {
 	return sqlstate.Errorf(pgerrcode.UndefinedObject, "constraint %q of relation %q does not exist", name, table.Name)
 }
@@ -230,7 +252,7 @@ func (e *editor) renameConstraint(table *catalog.Table, old, name string) error 
 	case !table.HasConstraint(old):
 		return errNoConstraint(table, old)
 	case table.HasConstraint(name):
-		return sqlstate.Errorf(pgerrcode.DuplicateObject, "constraint %q for relation %q already exists", name, table.Name)
+		return errConstraintExists(table, name)
 	}
 	r := &table.Rules
 	if i := slices.IndexFunc(r.Checks, func(c catalog.Check) bool { return c.Name == old }); i >= 0 {

@@ -114,7 +114,7 @@ func (s *Statement) Role() catalog.Role {
 func (s *Statement) Apply(c *catalog.Catalog) (notices []string, err error) {
 	e := &editor{Statement: s, catalog: c}
 	s.Rewrite = nil
-	opened := c.Openings()
+	before := c.Clone()
 	switch node := s.Tree.Node.(type) {
 	case *pg.Node_IndexStmt:
 		err = e.createIndex(node.IndexStmt)
@@ -159,7 +159,8 @@ func (s *Statement) Apply(c *catalog.Catalog) (notices []string, err error) {
 		err = e.link()
 	}
 	if err == nil && s.Tree.GetGrantStmt() == nil {
-		e.endWidenedGrants(opened)
+		err = Validate(catalog.Draft{Base: before, Edited: c})
+		e.endWidenedGrants(before.Openings())
 	}
 	if s.Tree.GetCreateStmt() != nil || s.Tree.GetCreateTableAsStmt() != nil || s.Tree.GetAlterSystemStmt() != nil {
 		c.LogForBackups(s.Now)

@@ -2,6 +2,7 @@ package define
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -30,6 +31,7 @@ func (e *editor) addForeignKey(table *catalog.Table, node *pg.Constraint) (err e
 	key := catalog.ForeignKey{
 		Name: constraintName(table, node.Conname, names, "fkey"), Parent: parent.Name,
 		OnDelete: catalog.Action(node.FkDelAction), OnUpdate: catalog.Action(node.FkUpdAction), Deferrable: node.Deferrable, Deferred: node.Initdeferred,
+		Rewrites: rand.IntN(1 << 52),
 	}
 	if key.Columns, err = positionsOf(table, names); err != nil {
 		return err

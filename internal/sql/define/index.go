@@ -22,6 +22,17 @@ func (e *editor) isTaken(name string) bool {
 	return e.exists(name) || e.catalog.SequenceOwner(name) != nil || e.catalog.IndexOwner(name) != nil
 }
 
+// isTakenBesideKeyOf is isTaken, as if a table's primary key had no name.
+func (e *editor) isTakenBesideKeyOf(table *catalog.Table, name string) bool {
+	for _, other := range e.catalog.Tables {
+		isKey := other != table && !other.HasHiddenKey() && other.KeyName() == name
+		if isKey || slices.ContainsFunc(other.Rules.Indexes, func(i catalog.Index) bool { return i.Name == name }) {
+			return true
+		}
+	}
+	return e.catalog.Tables[name] != nil || e.catalog.Views[name] != nil || e.catalog.SequenceOwner(name) != nil
+}
+
 func (e *editor) createIndex(node *pg.IndexStmt) error {
 	if e.missing(node.Relation) == nil && e.catalog.Views[node.Relation.Relname] != nil {
 		return sqlstate.NotSupported("an index on a view")
@@ -133,7 +144,7 @@ func (e *editor) putIndex(table *catalog.Table, index catalog.Index) {
 	index.ID = 0
 	replaces := func(old catalog.Index) bool { return old.Building && old.Name == index.Name }
 	for _, old := range table.Rules.Indexes {
-		if replaces(old) && slices.Contains(e.Built, old.ID) && old.Unique == index.Unique && slices.Equal(old.Columns, index.Columns) {
+		if replaces(old) && slices.Contains(e.Built, old.ID) && old.IsLike(&index) {
 			index.ID = old.ID
 		}
 	}
@@ -161,6 +172,9 @@ func (e *editor) reindex(node *pg.ReindexStmt) error {
 	}
 	if missing != nil {
 		return missing
+	}
+	if node.Kind == pg.ReindexObjectType_REINDEX_OBJECT_TABLE {
+		dropUnnamedUnfinished(table)
 	}
 	for _, table := range tables {
 		for _, index := range table.Rules.Indexes {
@@ -233,7 +247,7 @@ func (e *editor) renameIndex(table *catalog.Table, old, name string) error {
 	if err := e.mayHaveRule(table, 0); err != nil {
 		return err
 	}
-	if e.isTaken(name) {
+	if e.isTaken(name) && !e.isKeyNameToCome(name) {
 		return errExists(name)
 	}
 	r := &table.Rules
@@ -241,7 +255,18 @@ func (e *editor) renameIndex(table *catalog.Table, old, name string) error {
 		r.Indexes = slices.Clone(r.Indexes)
 		r.Indexes[i].Name = name
 	} else {
-		r.KeyName = name
+		table.SetKeyName(name)
 	}
 	return nil
+}
+
+// isKeyNameToCome reports whether a name is only the usual one of a key whose restore has yet to give it its own, as after two tables swapped names.
+func (e *editor) isKeyNameToCome(name string) bool {
+	owner := e.catalog.IndexOwner(name)
+	return e.Source.Restored && owner != nil && !e.exists(name) && slices.Contains(e.catalog.Restoring, owner.ID)
+}
+
+// dropUnnamedUnfinished drops what ADD FOREIGN KEY has begun on a parent, which no statement can name. If that is still running, it fails.
+func dropUnnamedUnfinished(table *catalog.Table) {
+	table.Rules.Indexes = without(table.Rules.Indexes, func(i catalog.Index) bool { return i.Name == "" && i.IsUnfinished() })
 }

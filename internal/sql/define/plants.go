@@ -18,10 +18,8 @@ func (e *editor) setByPlant(table *catalog.Table, option *pg.DefElem, reset bool
 	isOn, err := parse.Flag(option)
 	if table.ByPlant = isOn && !reset; err != nil || !table.ByPlant {
 		return err
-	} else if err := e.catalog.CheckV7(byPlantOption); err != nil {
-		return err
 	}
-	return checkPlantKey(table)
+	return e.catalog.CheckV7(byPlantOption)
 }
 
 // checkPlantKey refuses a key with which a table's rows can no longer be kept apart by plant.

@@ -1,7 +1,6 @@
 package define
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -90,7 +89,8 @@ func (e *editor) renameViewColumn(view *catalog.View, old, name string) error {
 // renameTable renames the table's companions too, whose names end with its own.
 func (e *editor) renameTable(table *catalog.Table, name string) error {
 	e.catalog.Adopt(table, e.Now())
-	ownLength := len(table.Name)
+	ownLength, keyName := len(table.Name), table.KeyName()
+	keepsKeyName := e.storesKeyName(table) && !table.HasHiddenKey() && len(keyName) <= catalog.MaxNameBytes
 	for _, member := range e.catalog.Family(table) {
 		next := member.Name[:len(member.Name)-ownLength] + name
 		if len(next) > catalog.MaxNameBytes {
@@ -108,7 +108,10 @@ func (e *editor) renameTable(table *catalog.Table, name string) error {
 			return err
 		}
 	}
-	return e.checkRollups()
+	if keepsKeyName {
+		table.SetKeyName(keyName)
+	}
+	return nil
 }
 
 func errNoColumn(table *catalog.Table, name string) *sqlstate.Error {
@@ -136,7 +139,7 @@ func (e *editor) renameColumn(table *catalog.Table, old, name string) error {
 			return err
 		}
 	}
-	return cmp.Or(renameInChecks(table, old, name), checkStoredAlike(table), e.checkRollups())
+	return renameInChecks(table, old, name)
 }
 
 // dropColumn hides a column. Its values stay in the stored rows.
@@ -158,7 +161,7 @@ func (e *editor) dropColumn(table *catalog.Table, command *pg.AlterTableCmd) err
 	if err := e.dropRulesOf(table, at, command.Behavior); err != nil {
 		return err
 	}
-	err := e.followedBy(table.Name, table.Name, e.withoutColumn(table, at), func() {
+	return e.followedBy(table.Name, table.Name, e.withoutColumn(table, at), func() {
 		for _, view := range e.viewsOf(table.Name) {
 			if view.Uses[table.Name] > visibleAt(table.Columns, at) {
 				view.Uses[table.Name]--
@@ -168,5 +171,4 @@ func (e *editor) dropColumn(table *catalog.Table, command *pg.AlterTableCmd) err
 		table.Columns[at] = catalog.Column{Name: "(dropped)", Type: table.Columns[at].Type, Missing: table.Columns[at].Missing, Hidden: true}
 		table.Comments = table.Comments.With(command.Name, "")
 	})
-	return cmp.Or(err, e.checkRollups())
 }

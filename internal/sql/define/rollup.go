@@ -187,16 +187,6 @@ func (e *editor) renameRollup(frozen *catalog.Table, node *pg.RenameStmt) error 
 	})
 }
 
-// checkRollups fails if a change of names has spoiled a roll-up's query.
-func (e *editor) checkRollups() error {
-	for _, frozen := range e.catalog.FrozenTables(0) {
-		if _, err := bind.Rollup(e.catalog, e.catalog.Views[frozen.RollupName()]); err != nil {
-			return sqlstate.Errorf(pgerrcode.DependentObjectsStillExist, "the roll-up %s would no longer work: %v", frozen.RollupName(), err)
-		}
-	}
-	return nil
-}
-
 // emptyRollups follows the emptying of their table, whose id was old. It takes cascade to lose more than that table had.
 func emptyRollups(c *catalog.Catalog, table *catalog.Table, old catalog.TableID, cascade bool) error {
 	for _, frozen := range c.FrozenTables(old) {

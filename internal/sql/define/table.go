@@ -156,13 +156,19 @@ func addColumn(table *catalog.Table, c catalog.Column) error {
 }
 
 func (e *editor) like(d *draft, node *pg.TableLikeClause) error {
-	model, missing := e.table(node.Relation)
-	if missing != nil {
+	if missing := e.missing(node.Relation); missing != nil {
 		return missing
+	}
+	model := e.catalog.Tables[node.Relation.Relname]
+	if view := e.catalog.Views[node.Relation.Relname]; view != nil {
+		model = &catalog.Table{Columns: view.Columns, Comments: view.Comments}
 	}
 	for _, c := range model.Columns {
 		if c.Hidden {
 			continue
+		}
+		if err := bind.CheckStorable(c.Type); err != nil {
+			return err
 		}
 		c.Missing = types.Null()
 		if node.Options&likeComments != 0 {
@@ -178,7 +184,7 @@ func (e *editor) like(d *draft, node *pg.TableLikeClause) error {
 			return err
 		}
 	}
-	if node.Options&likeIndexes == 0 || model.HasHiddenKey() {
+	if node.Options&likeIndexes == 0 || model.PrimaryKey == nil || model.HasHiddenKey() {
 		return nil
 	}
 	var key []string

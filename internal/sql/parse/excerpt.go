@@ -141,3 +141,25 @@ func WithStrings(query string, values map[int32]string) (string, error) {
 	}
 	return Excerpt{query, tokens}.Text(values), nil
 }
+
+// WithCasts returns a query that has been kept, with the strings that start at some offsets cast to the types of some names.
+func WithCasts(query string, typeNames map[int32]string) (string, error) {
+	tokens, err := (&Statement{Text: query}).scanTokens()
+	if err != nil {
+		return "", err
+	}
+	words := slices.DeleteFunc(slices.Clone(tokens), isComment)
+	for i := len(words) - 2; i >= 0; i-- {
+		name, isCast := typeNames[words[i].Start]
+		if !isCast {
+			continue
+		}
+		last := words[i]
+		if words[i+1].Token == pg.Token_UESCAPE {
+			last = words[i+2]
+		}
+		end := len(strings.TrimRight(query[:tokens[tokenAt(tokens, last.Start)+1].Start], " \t\r\n\f\v"))
+		query = query[:end] + "::" + name + query[end:]
+	}
+	return query, nil
+}

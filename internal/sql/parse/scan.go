@@ -29,6 +29,8 @@ type Statement struct {
 	Path pgcatalog.SearchPath
 	// Limited says that its sender is limited to plants. It is set with Path.
 	Limited bool
+	// Making is the table that CREATE TABLE AS has just made. It hides nothing from a name that has no schema.
+	Making string
 	// Restored marks a definition that a backup has kept.
 	Restored bool
 

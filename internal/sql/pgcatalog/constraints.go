@@ -174,6 +174,12 @@ func Rules(c *catalog.Catalog) (rules []Rule) {
 			rules = append(rules, Rule{r.table.name, r.name, fmt.Sprintf("%s RENAME CONSTRAINT %s TO %s", alter(r.table), QuoteIdentifier(r.table.name+"_pkey"), QuoteIdentifier(r.name))})
 		}
 	}
+	// The usual name of one table's key is free for another's only once it has been renamed.
+	takesUsualName := func(r Rule) bool {
+		return strings.HasSuffix(r.Name, "_pkey") && c.Tables[strings.TrimSuffix(r.Name, "_pkey")] != nil
+	}
+	last := slices.DeleteFunc(slices.Clone(rules), func(r Rule) bool { return !takesUsualName(r) })
+	rules = append(slices.DeleteFunc(rules, takesUsualName), last...)
 	for _, kind := range [...]constraintKind{uniqueKind, checkKind, foreignKind} {
 		for _, c := range o.constraints {
 			if c.kind == kind {

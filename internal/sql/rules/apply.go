@@ -27,7 +27,7 @@ type batch struct {
 
 // Apply follows a statement's changes, which Writes already has. It adds what they entail, and checks all but the deferred foreign keys.
 func (k *Keeper) Apply(table *catalog.Table, changes []Change) error {
-	made := []batch{{table, changes}}
+	made, former := []batch{{table, changes}}, formerParents{}
 	for i := 0; i < len(made); i++ {
 		b := made[i]
 		rows := b.newRows()
@@ -41,7 +41,7 @@ func (k *Keeper) Apply(table *catalog.Table, changes []Change) error {
 			}
 		}
 		for i := range b.table.Rules.References {
-			entailed, err := k.act(b, &b.table.Rules.References[i])
+			entailed, err := k.act(b, &b.table.Rules.References[i], former)
 			if err != nil {
 				return err
 			}

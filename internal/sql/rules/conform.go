@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/sql/bind"
+	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -29,7 +30,7 @@ func DemandsOf(before, after *catalog.Catalog) (all []Demands) {
 			continue
 		}
 		d := Demands{Table: table, checks: slices.DeleteFunc(slices.Clone(table.Rules.Checks), func(c catalog.Check) bool {
-			return slices.ContainsFunc(old.Rules.Checks, func(o catalog.Check) bool { return o.Condition == c.Condition })
+			return slices.ContainsFunc(old.Rules.Checks, func(o catalog.Check) bool { return asksTheSame(o, c, old, table) })
 		})}
 		for i, c := range table.Columns {
 			if c.NotNull && (i < len(old.Columns) && !old.Columns[i].NotNull || i >= len(old.Columns) && c.Missing.IsNull()) {
@@ -55,8 +56,20 @@ func DemandsOf(before, after *catalog.Catalog) (all []Demands) {
 	return all
 }
 
-// Meet holds the rows that the transaction sees to some demands, and adds the entries of their indexes to its writes. The tables must be locked.
-func (k *Keeper) Meet(all []Demands) error {
+// asksTheSame reports whether a check of a table is one of an earlier version of it. Its text may since have come to name other columns.
+func asksTheSame(old, next catalog.Check, then, now *catalog.Table) bool {
+	isRetyped := func(at int) bool { return !bind.Comparable(then.Columns[at].Type, now.Columns[at].Type) }
+	return old.Condition == next.Condition && slices.Equal(old.Columns, next.Columns) && !slices.ContainsFunc(next.Columns, isRetyped)
+}
+
+// Reads returns the tables whose rows the demands concern.
+func (d Demands) Reads(c *catalog.Catalog) []*catalog.Table {
+	return append(plan.Map(d.keys, func(key *catalog.ForeignKey) *catalog.Table { return c.Tables[key.Parent] }), d.Table)
+}
+
+// MeetOwn holds the rows that the transaction sees to some demands other than foreign keys, and adds the entries of their indexes
+// to its writes. The tables must be locked.
+func (k *Keeper) MeetOwn(all []Demands) error {
 	for _, d := range all {
 		if err := k.checkRows(d); err != nil {
 			return err
@@ -76,6 +89,11 @@ func (k *Keeper) Meet(all []Demands) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// MeetKeys follows MeetOwn, and finds the parents.
+func (k *Keeper) MeetKeys(all []Demands) error {
 	for _, d := range all {
 		if err := k.eachBatch(d.Table, len(d.keys), func(i int, rows [][]types.Value) error {
 			return k.findParents(k.linkOf(d.Table, d.keys[i]), rows, false)

@@ -11,6 +11,7 @@ import (
 	"shoal/internal/sql/commit"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
 
@@ -61,8 +62,23 @@ type filling struct {
 
 func (f *filling) save(ctx context.Context, committer *commit.Committer, by backend.Author) error {
 	return commit.Persist(ctx, func(ctx context.Context) error {
+		if err := f.checkKept(committer.Schema.Catalog()); err != nil {
+			return commit.LastingError{Cause: err}
+		}
 		return cmp.Or(committer.SaveRows(ctx, by, f.mutations), f.duplicate)
 	})
+}
+
+// checkKept fails if another statement has dropped or replaced one of the indexes, or their table.
+func (f *filling) checkKept(c *catalog.Catalog) error {
+	for _, index := range f.indexes {
+		if c.Issued(index.ID) && c.TableByID(index.ID) == nil {
+			err := sqlstate.Errorf(sqlstate.Conflict, "another statement has dropped or replaced an index of table %q while it was being built", f.table.Name)
+			err.Hint = sqlstate.RetryHint
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *filling) mutations(newest commit.StoredRows, _ bool) (mutations []backend.Mutation, _ error) {

@@ -2,6 +2,8 @@ package rules
 
 import (
 	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/jackc/pgerrcode"
 
@@ -65,6 +67,27 @@ func (l link) actedOn(changes []Change) map[string]Change {
 	return lost
 }
 
+// searched returns the child's columns in which equal values are stored alike. A bpchar with no length may have any padding.
+func (l link) searched() []int {
+	return slices.DeleteFunc(slices.Clone(l.Columns), func(at int) bool {
+		c := &l.child.Columns[at]
+		return c.Type == types.Bpchar && len(c.Modifiers) == 0
+	})
+}
+
+// asChild returns a row that has only a parent's key, as the child would store it.
+func (l link) asChild(parent []types.Value) []types.Value {
+	child := make([]types.Value, slices.Max(l.Columns)+1)
+	for i, at := range l.Columns {
+		child[at] = parent[l.ParentColumns[i]]
+		if c := &l.child.Columns[at]; c.Type == types.Bpchar && len(c.Modifiers) > 0 {
+			text := strings.TrimRight(child[at].Text(), " ")
+			child[at] = types.NewText(text + strings.Repeat(" ", max(0, int(c.Modifiers[0])-utf8.RuneCountInString(text))))
+		}
+	}
+	return child
+}
+
 // eachChild visits the rows that refer to the old keys of some of a parent's changes.
 func (k *Keeper) eachChild(l link, lost map[string]Change, visit func(child []types.Value, parent Change) error) error {
 	if len(lost) == 0 {
@@ -73,15 +96,15 @@ func (k *Keeper) eachChild(l link, lost map[string]Change, visit func(child []ty
 	if l.index.Lost {
 		return errLost(l.parent)
 	}
-	q, err := k.planned(planKey{table: l.child, job: "children", rule: l.Name}, func() (plan.Node, error) { return bind.Among(l.child, l.Columns, 0), nil })
+	q, err := k.planned(planKey{table: l.child, job: "children", rule: l.Name}, func() (plan.Node, error) { return bind.Among(l.child, l.searched(), 0), nil })
 	if err != nil {
 		return err
 	}
 	parents := make([][]types.Value, 0, len(lost))
 	for _, c := range lost {
-		parents = append(parents, c.Old)
+		parents = append(parents, l.asChild(c.Old))
 	}
-	return k.run(q, candidates(parents, l.ParentColumns), nil, func(rows [][]types.Value) (err error) {
+	return k.run(q, candidates(parents, l.searched()), nil, func(rows [][]types.Value) (err error) {
 		for i := 0; i < len(rows) && err == nil; i++ {
 			if parent, refers := lost[l.ofChild(rows[i])]; refers {
 				err = visit(rows[i], parent)
@@ -117,13 +140,14 @@ func (l link) actionOn(c Change) catalog.Action {
 }
 
 // act carries out ON DELETE and ON UPDATE, and returns the changes that it has added to the writes.
-func (k *Keeper) act(b batch, reference *catalog.Reference) (batch, error) {
+func (k *Keeper) act(b batch, reference *catalog.Reference, former formerParents) (batch, error) {
 	l := k.linkOf(k.Catalog.Tables[reference.Child], &reference.Key)
 	lost := l.actedOn(b.changes)
 	k.Acted = k.Acted || len(lost) > 0
 	entailed := batch{table: l.child}
-	var defaulted []int
-	err := k.eachChild(l, lost, func(child []types.Value, parent Change) error {
+	var defaulted [][]types.Value
+	var cascaded []bool
+	err := k.eachActedChild(l, lost, former.of(l), func(child []types.Value, parent Change) error {
 		action := l.actionOn(parent)
 		if action == catalog.Restrict {
 			return k.errReferred(l, parent.Old)
@@ -141,24 +165,29 @@ func (k *Keeper) act(b batch, reference *catalog.Reference) (batch, error) {
 			}
 		}
 		if action == catalog.SetDefault {
-			defaulted = append(defaulted, len(entailed.changes))
+			defaulted = append(defaulted, c.New)
 		}
-		entailed.changes = append(entailed.changes, c)
+		entailed.changes, cascaded = append(entailed.changes, c), append(cascaded, action == catalog.Cascade && c.New != nil)
 		_, err := k.Charge(nil)
 		return err
 	})
 	if err == nil {
-		err = k.fit(l, entailed, defaulted)
+		err = k.fit(l, entailed.newRows())
+	}
+	if err == nil {
+		err = k.setDefaults(l, defaulted)
 	}
 	if err == nil {
 		err = k.write(entailed)
 	}
+	if err == nil {
+		k.follow(former, l, entailed.changes, cascaded)
+	}
 	return entailed, err
 }
 
-// fit gives some of the changed children their defaults, and makes the values that all have taken fit their columns.
-func (k *Keeper) fit(l link, b batch, defaulted []int) error {
-	rows := b.newRows()
+// fit makes the values that some children have taken from their parents fit their columns.
+func (k *Keeper) fit(l link, rows [][]types.Value) error {
 	if rows == nil {
 		return nil
 	}
@@ -173,27 +202,35 @@ func (k *Keeper) fit(l link, b batch, defaulted []int) error {
 	if err != nil {
 		return err
 	}
+	return k.editEach(q, rows, func(row, fitted []types.Value) { copy(row, fitted) })
+}
+
+// setDefaults gives some children the defaults of the key's columns, which may differ from row to row.
+func (k *Keeper) setDefaults(l link, rows [][]types.Value) error {
+	if rows == nil {
+		return nil
+	}
+	q, err := k.planned(planKey{table: l.child, job: "defaults", rule: l.Name}, func() (plan.Node, error) { return bind.Defaults(l.child, l.Columns) })
+	if err != nil {
+		return err
+	}
+	return k.editEach(q, rows, func(row, defaults []types.Value) {
+		for i, at := range l.Columns {
+			row[at] = defaults[i]
+		}
+	})
+}
+
+// editEach runs a query that gives one row for each of some, and in their order.
+func (k *Keeper) editEach(q *query, rows [][]types.Value, edit func(row, result []types.Value)) error {
 	next := 0
-	err = k.run(q, nil, rows, func(fitted [][]types.Value) error {
-		for _, row := range fitted {
+	return k.run(q, nil, rows, func(results [][]types.Value) error {
+		for _, result := range results {
+			edit(rows[next], result)
 			next++
-			copy(rows[next-1], row)
 		}
 		return nil
 	})
-	for i := 0; i < len(l.Columns) && defaulted != nil && err == nil; i++ {
-		var value plan.Node
-		if value, err = bind.DefaultOf(l.child.Columns[l.Columns[i]]); err != nil {
-			break
-		}
-		err = k.Run(value, func(found [][]types.Value) error {
-			for _, change := range defaulted {
-				b.changes[change].New[l.Columns[i]] = found[0][0]
-			}
-			return nil
-		})
-	}
-	return err
 }
 
 // write adds changes of rows that the transaction sees to its writes.

@@ -235,7 +235,29 @@ func (k *Keeper) matches(p *probe, arrays []types.Value) (found [][]types.Value,
 		}
 	}
 	found, err := k.entriesOf(p, starts)
+	found = append(found, k.keptEntries(p, starts)...)
 	return found, len(found) <= maxMatches, err
+}
+
+// keptEntries returns those that begin in some ways of the stored rows that the transaction has written again with the same entry.
+// Its writes lack such an entry, and another's commit may have taken it from the snapshot since.
+func (k *Keeper) keptEntries(p *probe, starts [][]types.Value) (kept [][]types.Value) {
+	if !slices.Contains(k.Writes.Tables, p.table.ID) {
+		return nil
+	}
+	at, wanted := p.table.DigestColumn(), map[string]bool{}
+	for _, start := range starts {
+		wanted[start[at].Text()] = true
+	}
+	for _, m := range k.Writes.Mutations() {
+		if m.Table != p.table.ID || m.Old == nil || m.New == nil {
+			continue
+		}
+		if row := p.table.Widen(m.New); wanted[p.table.Digest(p.index.Columns, row)] {
+			kept = append(kept, p.table.Entry(p.index, row))
+		}
+	}
+	return kept
 }
 
 // entriesOf returns the entries that begin in some ways. It stops once they are more than maxMatches.

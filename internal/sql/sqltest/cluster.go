@@ -40,7 +40,9 @@ type Cluster struct {
 	BeforeWrite func() error
 	// BeforeRead is the same for each read.
 	BeforeRead func() error
-	Observe    func(monitor.Statement)
+	// AfterCatalogChange is called once a change to the catalog is stored, and gives its error.
+	AfterCatalogChange func() error
+	Observe            func(monitor.Statement)
 	// Remote has every read encoded, as if its ranges were on other nodes.
 	Remote bool
 
@@ -118,9 +120,13 @@ func (c *Cluster) ChangeCatalog(_ context.Context, edit func(*catalog.Catalog) e
 			return err
 		}
 		next.Version++
-		if c.catalog.CompareAndSwap(old, next) {
-			return nil
+		if !c.catalog.CompareAndSwap(old, next) {
+			continue
 		}
+		if c.AfterCatalogChange != nil {
+			return c.AfterCatalogChange()
+		}
+		return nil
 	}
 }
 

@@ -16,7 +16,6 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/quality"
 	"shoal/internal/values/sqlstate"
-	"shoal/internal/values/types"
 )
 
 // definition is a row of shoal.definitions. Run in order, the statements recreate a
@@ -278,7 +277,7 @@ func createTable(table *catalog.Table) string {
 		if c.Hidden {
 			continue
 		}
-		element := pgcatalog.QuoteIdentifier(c.Name) + " " + typeName(c.Type, c.Modifiers)
+		element := pgcatalog.QuoteIdentifier(c.Name) + " " + c.Type.Spelled(c.Modifiers)
 		if c.NotNull {
 			element += " NOT NULL"
 		}
@@ -291,6 +290,9 @@ func createTable(table *catalog.Table) string {
 		case c.Default != "":
 			element += " DEFAULT (" + c.Default + ")"
 		}
+		if c.Sequence != nil && !c.NotNull {
+			element += " NULL"
+		}
 		elements = append(elements, element)
 	}
 	if !table.HasHiddenKey() {
@@ -302,19 +304,4 @@ func createTable(table *catalog.Table) string {
 		statement += " WITH (append_only = false)"
 	}
 	return statement
-}
-
-// typeName uses the names of pg_type, which take their modifiers as the catalog holds them.
-func typeName(t types.Type, modifiers []int64) string {
-	if t.Elem() != 0 && t.LowerBound() == 1 {
-		return typeName(t.Elem(), modifiers) + "[]"
-	}
-	name := t.CatalogName()
-	if t == types.Char || t == types.Interval && len(modifiers) > 0 {
-		name = `"` + name + `"`
-	}
-	if len(modifiers) > 0 {
-		name += "(" + strings.Join(plan.Map(modifiers, func(m int64) string { return fmt.Sprint(m) }), ", ") + ")"
-	}
-	return name
 }

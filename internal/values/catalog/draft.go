@@ -53,10 +53,21 @@ func namesOf[T any](catalogs ...map[string]T) (names []string) {
 
 func distinct(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
 
-// relations lists the tables and views that the draft adds, changes or drops.
-func (d Draft) relations() []string {
+// Relations lists the tables and views that the draft adds, changes or drops.
+func (d Draft) Relations() []string {
 	names := distinct(append(namesOf(d.Base.Tables, d.Edited.Tables), namesOf(d.Base.Views, d.Edited.Views)...))
 	return slices.DeleteFunc(names, func(name string) bool { return reflect.DeepEqual(d.Base.relation(name), d.Edited.relation(name)) })
+}
+
+// FormerName returns the name that one of the edited catalog's tables or views has in the base, if it was renamed, or else its own.
+func (d Draft) FormerName(name string) string {
+	id := d.Edited.relation(name).id()
+	for _, former := range append(namesOf(d.Base.Tables), namesOf(d.Base.Views)...) {
+		if d.Base.relation(former).id() == id {
+			return former
+		}
+	}
+	return name
 }
 
 func (d Draft) users() []string {
@@ -94,7 +105,7 @@ func (t *Table) KeepsColumnsOf(old *Table) bool {
 // Subjects lists what the draft changes, and what its views and sequences rely on. Two drafts that share
 // none cannot clash. It is empty if the draft changes nothing.
 func (d Draft) Subjects() (subjects []Subject) {
-	names := d.relations()
+	names := d.Relations()
 	for _, name := range slices.Clip(names) {
 		if view := d.Edited.Views[name]; view != nil {
 			names = append(names, d.Edited.RelationsUnder(view)...)
@@ -162,7 +173,7 @@ func (d Draft) stored(edited *Table) *Table {
 // Changes returns what the draft does.
 func (d Draft) Changes() Changes {
 	changes := Changes{Relations: map[string]Definition{}, Users: map[string]*User{}, Events: d.Edited.Events}
-	for _, name := range d.relations() {
+	for _, name := range d.Relations() {
 		next := Definition{Table: d.Edited.Tables[name], View: d.Edited.Views[name]}
 		if next.Table != nil {
 			next.Retention = d.Edited.Retention(next.Table.ID)

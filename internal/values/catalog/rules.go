@@ -62,6 +62,11 @@ type Index struct {
 // IsUnfinished reports whether the statement that makes the index is still running, or has died.
 func (i *Index) IsUnfinished() bool { return i.Building && !i.Lost }
 
+// IsLike reports whether two indexes were defined alike.
+func (i *Index) IsLike(other *Index) bool {
+	return i.Name == other.Name && i.Unique == other.Unique && slices.Equal(i.Columns, other.Columns)
+}
+
 // Action is what becomes of the rows that refer to a key which goes. It is as in pg_constraint.
 type Action string
 
@@ -88,7 +93,8 @@ type ForeignKey struct {
 	OnDelete, OnUpdate Action
 	Deferrable         bool `json:",omitzero"`
 	Deferred           bool `json:",omitzero"`
-	// Rewrites counts the times that the child's rows have been given other values by a definition.
+	// Rewrites starts at random, and counts the times that the child's rows have been given other values by a definition.
+	// So it changes whenever rows may have got parents without writing those parents' entries, also if the key is dropped and added again.
 	Rewrites int `json:",omitzero"`
 }
 
@@ -219,14 +225,27 @@ func (t *Table) KeyOfEntry(entry []types.Value) []types.Value {
 	return row
 }
 
-// HasConstraint reports whether the table has a constraint of some name.
-func (t *Table) HasConstraint(name string) bool {
-	r := &t.Rules
-	return name == t.KeyName() && !t.HasHiddenKey() ||
-		slices.ContainsFunc(r.Checks, func(c Check) bool { return c.Name == name }) ||
-		slices.ContainsFunc(r.Indexes, func(i Index) bool { return i.Name == name && i.Constraint && !i.IsUnfinished() }) ||
-		slices.ContainsFunc(r.ForeignKeys, func(f ForeignKey) bool { return f.Name == name })
+// ConstraintNames lists those of the table's constraints.
+func (t *Table) ConstraintNames() (names []string) {
+	if !t.HasHiddenKey() {
+		names = append(names, t.KeyName())
+	}
+	for _, check := range t.Rules.Checks {
+		names = append(names, check.Name)
+	}
+	for _, index := range t.Rules.Indexes {
+		if index.Constraint && !index.IsUnfinished() {
+			names = append(names, index.Name)
+		}
+	}
+	for _, key := range t.Rules.ForeignKeys {
+		names = append(names, key.Name)
+	}
+	return names
 }
+
+// HasConstraint reports whether the table has a constraint of some name.
+func (t *Table) HasConstraint(name string) bool { return slices.Contains(t.ConstraintNames(), name) }
 
 // FindConstraint reports whether any table has a constraint of some name, and whether one of those can be deferred.
 func (c *Catalog) FindConstraint(name string) (exists, deferrable bool) {
@@ -304,7 +323,17 @@ func (c *Catalog) IsChanging(table *Table) bool {
 }
 
 // KeyName returns the name of the primary key's constraint.
-func (t *Table) KeyName() string { return cmp.Or(t.Rules.KeyName, t.Name+"_pkey") }
+func (t *Table) KeyName() string { return cmp.Or(t.Rules.KeyName, t.UsualKeyName()) }
+
+// UsualKeyName returns the name that the primary key has unless it is given another.
+func (t *Table) UsualKeyName() string { return t.Name + "_pkey" }
+
+// SetKeyName names the primary key.
+func (t *Table) SetKeyName(name string) {
+	if t.Rules.KeyName = name; name == t.UsualKeyName() {
+		t.Rules.KeyName = ""
+	}
+}
 
 // IndexOwner returns the table that has an index of some name, which may be that of its primary key, or nil.
 func (c *Catalog) IndexOwner(name string) *Table {

@@ -1,0 +1,263 @@
+package sql_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+)
+
+func TestAForeignKeyFindsChildrenHoweverItsKeysArePadded(t *testing.T) {
+	for _, sides := range [][2]string{{"char(6)", "char(4)"}, {"char(4)", "char(6)"}, {"char(4)", "bpchar"}, {"bpchar", "char(4)"}} {
+		s := sqltest.New(t).Session(t)
+		s.Must("CREATE TABLE models (code " + sides[0] + " PRIMARY KEY); INSERT INTO models VALUES ('Ä'), ('B'), ('C')")
+		s.Must("CREATE TABLE machines (model " + sides[1] + " REFERENCES models); INSERT INTO machines VALUES ('Ä ')")
+		s.Must("CREATE TABLE manuals (model " + sides[1] + " REFERENCES models ON DELETE CASCADE ON UPDATE CASCADE)")
+		s.Must("CREATE INDEX ON manuals (model); INSERT INTO manuals VALUES ('B'), ('C ')")
+		expectFailure(t, s, "DELETE FROM models WHERE code = 'Ä'", pgerrcode.ForeignKeyViolation)
+		s.Must("DELETE FROM models WHERE code = 'B'; UPDATE models SET code = 'D' WHERE code = 'C'; UPDATE models SET code = 'E' WHERE code = 'D'")
+		expect(t, s, "SELECT model::text FROM manuals", "E")
+	}
+}
+
+func TestTwoCascadesThatShareAColumnMoveARowOnce(t *testing.T) {
+	for _, key := range []string{"name", "line, name"} {
+		s := sqltest.New(t).Session(t)
+		s.Must(`CREATE TABLE lines (id int PRIMARY KEY, name text);
+			CREATE TABLE machines (line int REFERENCES lines ON UPDATE CASCADE, machine int, PRIMARY KEY (line, machine));
+			CREATE TABLE crews (line int REFERENCES lines ON UPDATE CASCADE, crew int, PRIMARY KEY (line, crew));
+			CREATE TABLE jobs (name text, line int REFERENCES lines ON UPDATE CASCADE, machine int, crew int, PRIMARY KEY (` + key + `), UNIQUE (line, crew),
+				FOREIGN KEY (line, machine) REFERENCES machines ON UPDATE CASCADE, FOREIGN KEY (line, crew) REFERENCES crews ON UPDATE CASCADE);
+			CREATE TABLE notes (name text, line int, crew int, FOREIGN KEY (line, crew) REFERENCES jobs (line, crew) ON UPDATE CASCADE);
+			INSERT INTO lines VALUES (2, 'press'), (3, 'weld'), (4, 'paint');
+			INSERT INTO machines SELECT id, 1 FROM lines; INSERT INTO crews SELECT id, 1 FROM lines;
+			INSERT INTO jobs SELECT name, id, 1, 1 FROM lines; INSERT INTO notes SELECT name, id, 1 FROM lines`)
+		for _, next := range []string{"id - 1", "4 - id", "id + 10"} {
+			s.Must("UPDATE lines SET id = " + next)
+			expect(t, s, "SELECT count(*) FROM jobs JOIN notes USING (name, line) JOIN lines USING (name) WHERE id = line", "3")
+		}
+	}
+}
+
+func TestSetDefaultWorksADefaultOutForEachRow(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must(`CREATE TABLE crews (id int PRIMARY KEY); INSERT INTO crews SELECT generate_series(0, 10);
+		CREATE TABLE jobs (crew serial REFERENCES crews ON DELETE SET DEFAULT); INSERT INTO jobs VALUES (0), (0), (0)`)
+	s.Must("DELETE FROM crews WHERE id = 0")
+	expect(t, s, "SELECT count(DISTINCT crew) FROM jobs", "3")
+}
+
+func TestADeletionThatBeganBeforeAForeignKeyWasAddedAgainLeavesNoOrphan(t *testing.T) {
+	const key = "ALTER TABLE jobs ADD CONSTRAINT k FOREIGN KEY (crew) REFERENCES crews"
+	c := sqltest.New(t)
+	s, other := c.Session(t), c.Session(t)
+	s.Must("CREATE TABLE crews (id int PRIMARY KEY); CREATE TABLE rota (crew int REFERENCES crews); CREATE TABLE jobs (crew int); INSERT INTO crews VALUES (1); " + key)
+	s.Must("BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM crews")
+	for _, step := range []string{"ALTER TABLE jobs DROP CONSTRAINT k", "INSERT INTO jobs VALUES (1)", key} {
+		other.Must(step)
+	}
+	expectFailure(t, s, "COMMIT", sqlstate.Conflict)
+}
+
+func TestADefinitionThatWouldLeaveSomethingBrokenIsRefused(t *testing.T) {
+	for _, test := range []struct {
+		before, change string
+		code           sqlstate.Code
+	}{
+		{"CREATE TABLE t (id int, n int CHECK (n > 0)); INSERT INTO t VALUES (1, 1)", "ALTER TABLE t DROP n, ADD n int DEFAULT 0 CHECK (n > 0)", pgerrcode.CheckViolation},
+		{"CREATE TABLE t (done date, days int, CHECK (done + days > done))", "ALTER TABLE t ALTER days TYPE bigint", pgerrcode.UndefinedFunction},
+		{"CREATE TABLE t (crew int CHECK (crew < '10'))", "ALTER TABLE t ALTER crew TYPE text", pgerrcode.UndefinedFunction},
+		{"CREATE TABLE t (n text DEFAULT '1')", "ALTER TABLE t ALTER n TYPE int USING n::int", pgerrcode.DatatypeMismatch},
+		{"CREATE TABLE t (n int CONSTRAINT c CHECK (n > 0) CONSTRAINT u UNIQUE)", "ALTER INDEX u RENAME TO c", pgerrcode.DuplicateObject},
+		{"CREATE TABLE t (code char(4) PRIMARY KEY); INSERT INTO t VALUES ('AB')", "ALTER TABLE t ALTER code TYPE bpchar", pgerrcode.FeatureNotSupported},
+		{"CREATE TABLE t (code bpchar); INSERT INTO t VALUES ('a'), ('a ')", "ALTER TABLE t ADD PRIMARY KEY (code)", pgerrcode.FeatureNotSupported},
+		{"CREATE TABLE t (n int); INSERT INTO t VALUES (1)", "ALTER TABLE t ALTER n TYPE text USING repeat('x', 3000000)", sqlstate.PastLimit},
+		{
+			"CREATE VIEW v AS SELECT now() AS at; CREATE VIEW w AS TABLE v; CREATE MATERIALIZED VIEW alarms WITH (refresh = '1 day') AS TABLE w",
+			"CREATE OR REPLACE VIEW v AS SELECT clock_timestamp() AS at", pgerrcode.DependentObjectsStillExist,
+		},
+	} {
+		s := sqltest.New(t).Session(t)
+		s.Must(test.before)
+		expectFailure(t, s, test.change, test.code)
+	}
+}
+
+func TestWhatAnEarlierReleaseLeftBrokenHoldsUpNoDefinition(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must("CREATE TABLE t (plant text, line text, device text, done date, days int, CONSTRAINT c CHECK (done + days > done), PRIMARY KEY (plant, line, device))")
+	s.Must("CREATE VIEW v AS SELECT plant FROM t")
+	_ = c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
+		c.Tables["t"].Rules.Checks = []catalog.Check{{Name: "c", Condition: "done + days::bigint > done", Columns: []int{3, 4}}}
+		c.Views["v"].Query = "SELECT plant FROM t GROUP BY line"
+		return nil
+	})
+	s.Must("ALTER TABLE t ADD note text; COMMENT ON VIEW v IS 'broken'; ALTER VIEW v RENAME TO w; DROP VIEW w; ALTER TABLE t RENAME TO u")
+	expectFailure(t, s, "ALTER TABLE u RENAME plant TO site", pgerrcode.FeatureNotSupported)
+	s.Must("ALTER TABLE u DROP CONSTRAINT c; INSERT INTO u VALUES ('p', 'l', 'd')")
+}
+
+func TestAViewAndAKeyThatBreaksItDoNotBothCommit(t *testing.T) {
+	const view, key = "CREATE VIEW named AS SELECT id, name FROM recipes GROUP BY id", "ALTER TABLE recipes DROP CONSTRAINT recipes_pkey, ADD PRIMARY KEY (id, revision)"
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must("CREATE TABLE recipes (id int PRIMARY KEY, revision int, name text)")
+	s.Must("BEGIN; " + view)
+	c.Session(t).Must(key)
+	expectFailure(t, s, "COMMIT", sqlstate.Conflict)
+}
+
+func TestANewTypeKeepsTheMeaningOfADefaultAndACheck(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must(`CREATE TABLE shifts (starts timestamptz DEFAULT '2026-01-01 06:00+02', gain real DEFAULT E'0.1' CHECK (gain <= '0.1' /* most */),
+		name varchar(5) DEFAULT 'early'); INSERT INTO shifts DEFAULT VALUES`)
+	s.Must("ALTER TABLE shifts ALTER starts TYPE timestamp, ALTER gain TYPE float8, ALTER name TYPE text; INSERT INTO shifts DEFAULT VALUES")
+	expect(t, s, "SELECT DISTINCT * FROM shifts", "2026-01-01 04:00:00|0.10000000149011612|early")
+	expect(t, s, "SELECT column_default FROM information_schema.columns WHERE table_name = 'shifts' AND column_name = 'name'", "'early'")
+}
+
+func TestAForeignKeyBesideANewTypeFindsItsParents(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE crews (id int PRIMARY KEY); CREATE TABLE jobs (crew text); INSERT INTO crews VALUES (1); INSERT INTO jobs VALUES ('1')")
+	s.Must("BEGIN; ALTER TABLE jobs ALTER crew TYPE int USING crew::int, ADD FOREIGN KEY (crew) REFERENCES crews; COMMIT")
+	expectFailure(t, s, "DELETE FROM crews", pgerrcode.ForeignKeyViolation)
+}
+
+func TestCreateTableAsReadsWhatItNamedBeforeTheTableWasMade(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	expect(t, s, "SET search_path = public, shoal; CREATE TABLE users AS TABLE users; SELECT name FROM users", sqltest.Admin)
+}
+
+func TestLikeTakesTheColumnsOfAView(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE VIEW orders AS SELECT id, summary FROM work_orders; CREATE TABLE copy (LIKE orders INCLUDING ALL)")
+	expect(t, s, "INSERT INTO copy VALUES (1, 'a'), (1, NULL); SELECT count(*) FROM copy", "2")
+}
+
+func TestAPrimaryKeyKeepsItsNameWhenItsTableIsRenamed(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE job (id int PRIMARY KEY); ALTER TABLE job RENAME TO task; CREATE TABLE job (LIKE task INCLUDING ALL)")
+	expect(t, s, "SELECT tablename, indexname FROM pg_indexes WHERE tablename IN ('job', 'task') ORDER BY 1", "job|job_pkey1\ntask|job_pkey")
+	s.Must("INSERT INTO task VALUES (1) ON CONFLICT ON CONSTRAINT job_pkey DO NOTHING; ALTER TABLE task DROP CONSTRAINT job_pkey")
+}
+
+func TestNoDefinitionReadsTheRowsOfAHalfRestoredTable(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must("CREATE TABLE parts (id int PRIMARY KEY, weight int); CREATE TABLE uses (part int)")
+	_ = c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
+		c.Restoring = []catalog.TableID{c.Tables["parts"].ID}
+		return nil
+	})
+	for _, change := range []string{
+		"ALTER TABLE parts ALTER weight TYPE numeric", "ALTER TABLE parts DROP CONSTRAINT parts_pkey", "ALTER TABLE parts ADD CHECK (weight > 0)",
+		"ALTER TABLE parts ALTER weight SET NOT NULL", "CREATE UNIQUE INDEX ON parts (weight)", "ALTER TABLE uses ADD FOREIGN KEY (part) REFERENCES parts",
+	} {
+		expectFailure(t, s, change, sqlstate.Unavailable)
+		expectFailure(t, s, "BEGIN; "+change, sqlstate.Unavailable)
+		s.Must("ROLLBACK")
+	}
+	expectFailure(t, s, "TABLE parts", sqlstate.Unavailable)
+}
+
+// whenBuilding calls meanwhile before the first write that follows the storing of an unfinished index of a table.
+func whenBuilding(c *sqltest.Cluster, table string, meanwhile func() error) {
+	c.BeforeWrite = func() error {
+		if indexes := c.Catalog().Tables[table].Rules.Indexes; len(indexes) == 0 || !indexes[0].Building {
+			return nil
+		}
+		c.BeforeWrite = nil
+		return meanwhile()
+	}
+}
+
+const recipesWithRows = "CREATE TABLE recipes (id int PRIMARY KEY, revision int NOT NULL DEFAULT 1); INSERT INTO recipes VALUES (1), (2)"
+
+func TestTwoSessionsThatMakeOneIndexBothSucceed(t *testing.T) {
+	const statement = "CREATE INDEX IF NOT EXISTS i ON recipes (revision)"
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		s, other := c.Session(t), c.Session(t)
+		s.Must(recipesWithRows)
+		whenBuilding(c, "recipes", func() error {
+			_, err := other.Run(statement)
+			return err
+		})
+		s.Must(statement)
+		expect(t, s, "SELECT count(*) FROM recipes WHERE revision = 1", "2")
+		expect(t, s, "SELECT indisvalid FROM pg_index WHERE indexrelid = 'i'::regclass", "t")
+	})
+}
+
+func TestAnIndexThatIsDroppedWhileItIsBuiltFailsAtOnce(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c, began := sqltest.New(t), time.Now()
+		s, other := c.Session(t), c.Session(t)
+		s.Must(recipesWithRows)
+		whenBuilding(c, "recipes", func() error {
+			_, err := other.Run("DROP INDEX i")
+			return err
+		})
+		expectFailure(t, s, "CREATE INDEX i ON recipes (revision)", sqlstate.Conflict)
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("that took %v", took)
+		}
+	})
+}
+
+func TestACanceledIndexIsGoneWheneverTheCancelComes(t *testing.T) {
+	for canceled, writes := true, 1; canceled; writes++ {
+		c := sqltest.New(t)
+		s := c.Session(t)
+		s.Must(recipesWithRows)
+		ctx, cancel := context.WithCancel(t.Context())
+		left := writes
+		c.AfterCatalogChange = func() error {
+			if left--; left != 0 {
+				return nil
+			}
+			cancel()
+			return sqlstate.Errorf(sqlstate.OutcomeUnknown, "the wait for the change was canceled")
+		}
+		_ = s.Session.Run(ctx, "CREATE UNIQUE INDEX i ON recipes (id, revision)", &sqltest.Sink{})
+		canceled = left <= 0
+		cancel()
+		expect(t, s, "SELECT count(*) FROM pg_index WHERE NOT indisvalid", "0")
+	}
+}
+
+func TestTheIndexOfAForeignKeyThatDiedDoesNotOutliveItsKey(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		s := c.Session(t)
+		s.Must(recipesWithRows + "; CREATE TABLE batches (recipe int)")
+		whenBuilding(c, "recipes", func() error {
+			c.BeforeWrite = func() error { return sqlstate.Errorf(sqlstate.Unavailable, "the node is dead") }
+			return c.BeforeWrite()
+		})
+		expectFailure(t, s, "ALTER TABLE batches ADD FOREIGN KEY (recipe) REFERENCES recipes", sqlstate.Unavailable)
+		c.BeforeWrite = nil
+		s.Must("ALTER TABLE recipes DROP CONSTRAINT recipes_pkey, ADD PRIMARY KEY (id, revision); INSERT INTO recipes VALUES (1, 2)")
+	})
+}
+
+func TestAnIndexFindsARowThatItsTransactionWroteAndAnotherHasChanged(t *testing.T) {
+	for _, own := range []string{"UPDATE orders SET note = 'mine' WHERE id = 1", "SELECT FROM orders WHERE id = 1 FOR UPDATE"} {
+		for _, others := range []string{"UPDATE orders SET status = 'done' WHERE id = 1", "DELETE FROM orders WHERE id = 1"} {
+			c := sqltest.New(t)
+			s := c.Session(t)
+			s.Must("CREATE TABLE orders (id int PRIMARY KEY, status text, note text); CREATE INDEX ON orders (status); INSERT INTO orders VALUES (1, 'open'), (2, 'open')")
+			s.Must("BEGIN; " + own)
+			c.Session(t).Must(others)
+			const query = "SELECT count(*) FROM orders WHERE status = 'open'"
+			expect(t, s, query, s.Must(strings.Replace(query, "status", "status || ''", 1)).String())
+		}
+	}
+}
