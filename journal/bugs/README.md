@@ -22,6 +22,10 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [An error showed rows that a granted view leaves out](an-error-showed-rows-that-a-view-leaves-out.md)
 - [Limits to plants and the audit log missed three paths](limits-and-the-audit-log-missed-three-paths.md)
 - [A migration was seen half done](a-migration-was-seen-half-done.md)
+- [`ALTER` reached states that nothing checked](alter-reached-states-that-nothing-checked.md)
+- [Foreign keys missed or mistook children](foreign-keys-missed-or-mistook-children.md)
+- [Building an index hung, or left a part behind](building-an-index-hung-or-left-a-part.md)
+- [Three statements took a name wrongly](three-statements-took-the-wrong-name.md)
 
 ## Replication and recovery
 
