@@ -11,6 +11,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A DELETE on full disks stopped the cluster](a-delete-on-full-disks-stopped-the-cluster.md)
 - [A DELETE of wide rows took the replicas past their memory](a-delete-of-wide-rows-took-replicas-past-their-memory.md)
 - [Freezing took each leader past its memory, or never ended](freezing-took-each-leader-past-its-memory.md)
+- [Finalizing left a stopped node behind](finalizing-left-a-stopped-node-behind.md)
 
 ## Requests, locks and feeds
 

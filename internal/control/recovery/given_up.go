@@ -38,11 +38,16 @@ type GivenUpWriter interface {
 type sweep struct {
 	// Deletes has it delete them too. A tombstone reaches back over those that only other replicas show, so all nodes must have kept theirs.
 	Deletes bool
+	// OnlyAnswers has it compare nothing.
+	OnlyAnswers bool
 }
 
 // ServeSweeps makes a node take its part in Sweep. copies lists its replicas and read replicas.
 func ServeSweeps(t *transport.Transport, writer GivenUpWriter, copies func() []*storage.Range) {
 	transport.ServeValues(t, kindSweep, func(ctx context.Context, asked sweep) (found bool, err error) {
+		if asked.OnlyAnswers {
+			return false, nil
+		}
 		// Ranges may be split or flattened meanwhile.
 		const tries, pause = 5, time.Second
 		for try := 1; ; try++ {
@@ -104,12 +109,13 @@ func (s sweep) runOn(ctx context.Context, writer GivenUpWriter, snapshot backend
 }
 
 // Sweep moves all such readings to their tables' rejected readings, and reports whether there were any. It is safe to repeat.
+// From version.V7 on there are none, and every node need only answer.
 func Sweep(ctx context.Context, t *transport.Transport, view *meta.View) (found bool, err error) {
 	// An earlier program would not know the request.
-	if refusal := view.CheckVersion(version.V7); refusal != nil {
+	if refusal := view.CheckVersion(version.Own().Newest); refusal != nil {
 		return false, refusal
 	}
-	if found, err = (sweep{}).everywhere(ctx, t, view); found && err == nil {
+	if found, err = (sweep{OnlyAnswers: view.Catalog.ClusterVersion >= version.V7}).everywhere(ctx, t, view); found && err == nil {
 		_, err = sweep{Deletes: true}.everywhere(ctx, t, view)
 	}
 	return found, err
@@ -129,7 +135,7 @@ func (s sweep) everywhere(ctx context.Context, t *transport.Transport, view *met
 		if err == nil {
 			return nil
 		}
-		refusal := sqlstate.Errorf(sqlstate.Unavailable, "node %d could not compare its memory with its segments, so the upgrade is not finalized: %v", node, err)
+		refusal := sqlstate.Errorf(sqlstate.Unavailable, "node %d did not take its part, so the upgrade is not finalized: %v", node, err)
 		refusal.Hint = "Every node and any bucket must answer. Start the node, or drain it, and finalize again."
 		return cmp.Or[error](ctx.Err(), refusal)
 	}

@@ -30,8 +30,8 @@ type catalogEdit func(*catalog.Catalog)
 
 // finalizing lists the steps in the order in which they run.
 var finalizing = []upgradeStep{
-	{version.V7, refuseTwoHistories},
-	{version.V7, sweepGivenUp},
+	{version.Own().Newest, refuseTwoHistories},
+	{version.Own().Newest, sweepGivenUp},
 	{version.V7, keepAccess},
 }
 
@@ -73,7 +73,8 @@ func finalizeUpgrade(s Session, _ []types.Value) (types.Value, error) {
 	})
 }
 
-// sweepGivenUp ends the need to check each repeated reading against its segment.
+// sweepGivenUp needs every node, so none is left behind on its way back to the release before. Below version.V7 it also
+// ends the need to check each repeated reading against its segment.
 func sweepGivenUp(s Session) (catalogEdit, error) {
 	found, err := s.SweepGivenUp()
 	if !found || err != nil {
