@@ -77,8 +77,6 @@ type NodeStatus struct {
 	HoldsMeta bool
 	// Silent says that the node has stopped answering, which the state of a draining one does not.
 	Silent bool
-	// MachineSilent says that the node is dead, and that its machine has for as long not even refused a connection. It is false for one of release 0.5.0.
-	MachineSilent bool
 	NodeLoad
 }
 
@@ -140,6 +138,9 @@ type Room struct {
 	Measured       bool
 	Bytes, Sensors int64
 }
+
+// WithoutSlack takes off the part of some room that a replica needs only while it arrives, until Pebble has compacted it.
+func WithoutSlack(bytes int64) int64 { return bytes / 5 * 4 }
 
 // WithFullDisk returns r with no room for replicas, and some that may be lent to make room. That is kept in a negative Bytes.
 func (r Room) WithFullDisk(lendable int64) Room {

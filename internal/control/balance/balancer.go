@@ -124,9 +124,9 @@ type ledRange struct {
 	planner *policy.Planner
 	state   policy.Range
 	usage   rangeUsage
-	// Spreading a hot range waits for no other job, and nor does a demotion.
-	spreading, tending, demoting jobSlot
-	arrival                      arrivalWatch
+	// Spreading a hot range waits for no other job, and nor does dropping a removed voter.
+	spreading, tending, dismissing jobSlot
+	arrival                        arrivalWatch
 	// It asks for no step for declinedFor before declinedUntil.
 	declinedFor   policy.Purpose
 	declinedUntil time.Duration
@@ -156,7 +156,7 @@ func (s jobSlot) free(now time.Duration) bool { return !s.running && now >= s.ne
 
 // working reports whether a job of this node is changing the range.
 func (r *ledRange) working() bool {
-	return r.spreading.running || r.tending.running || r.demoting.running
+	return r.spreading.running || r.tending.running || r.dismissing.running
 }
 
 // New returns a Balancer that answers its peers. Run makes it act.
@@ -335,8 +335,8 @@ func (b *Balancer) startJobLocked(ctx context.Context, now time.Duration, r *led
 			b.runLocked(ctx, r, &r.spreading, tick, func() error { return b.spread(ctx, r) })
 		}
 	}
-	if step, ok := b.viewLocked().Demotion(r.state.Range); ok && r.demoting.free(now) {
-		b.runLocked(ctx, r, &r.demoting, retryAfter, func() error { return b.execute(ctx, step, false) })
+	if step, ok := b.viewLocked().Dismissal(r.state.Range); ok && r.dismissing.free(now) {
+		b.runLocked(ctx, r, &r.dismissing, retryAfter, func() error { return b.execute(ctx, step, false) })
 	}
 	if r.tending.running && r.endMerge != nil && (b.viewLocked().LacksVoter(r.state.Range) || b.viewLocked().CrowdsZone(&r.state)) {
 		// A merge waits for its neighbour's moves, however long they take. A repair must not, nor a zone that has returned.

@@ -53,7 +53,22 @@ func (b *Balancer) takeStep(ctx context.Context, r *ledRange, step policy.Step) 
 	err := b.execute(ctx, step, false)
 	stop()
 	b.release(ctx, step.Claim, step.Parties(), err == nil)
+	if err == nil && step.Claim != nil && step.Claim.Purpose == policy.ForRepair {
+		b.resumeRepair()
+	}
 	return err
+}
+
+// resumeRepair ends the wait of one range whose repair was declined, since the node that has just taken a replica is free again.
+func (b *Balancer) resumeRepair() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, r := range b.led {
+		if r.declinedFor == policy.ForRepair && b.now() < r.declinedUntil {
+			r.tending.next, r.declinedUntil = 0, 0
+			return
+		}
+	}
 }
 
 // declineLocked puts off a range's next step for a purpose. The more ranges wait like that, the longer each does.

@@ -18,7 +18,6 @@ import (
 	"shoal/internal/network/transport"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/version"
 )
 
 // DefaultDeadAfter outlasts a restart, so that one moves no data.
@@ -162,9 +161,6 @@ func (g *Gossip) memberLocked(now time.Duration, view *meta.View, node meta.Node
 		member.State = backend.NodeRemoved
 	case node.Displaced || member.DownFor > g.config.DeadAfter:
 		member.State = backend.NodeDead
-		// A node of release 0.5.0 must not be demoted, since it would be ready before it votes again.
-		member.MachineSilent = node.Program.Newest >= version.V7 && member.DownFor > g.config.DeadAfter &&
-			g.config.Transport.MachineSilent(node.ID, g.config.DeadAfter)
 	case node.State == meta.Draining:
 		member.State = backend.NodeDraining
 	case known.down:

@@ -17,7 +17,7 @@ import (
 // three or five, as the machines allow, and spread over the zones. A keeper stays
 // unless it is dead or draining, or another node would spread them better. They become five only if five machines are live.
 // Rounds wait for no one keeper, so slow ones are replaced only once there are two. Newcomers are on the machines that lose least time to their hosts.
-// Three become two while one's machine is silent and nothing can replace it, so that the others can reboot.
+// Two, which release 0.6.0 may have left, stay two while a third machine is a member.
 func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.NodeID {
 	var candidates, staying, working, live []backend.NodeStatus
 	for _, node := range nodes {
@@ -57,7 +57,6 @@ func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.Nod
 	stays := func(node backend.NodeStatus) bool {
 		return current.Contains(node.ID) && (!node.Slow || slowKeepers < 2)
 	}
-	var silent []topology.NodeID
 	for range count {
 		best := slices.MinFunc(candidates, func(a, b backend.NodeStatus) int {
 			return cmp.Or(
@@ -73,14 +72,8 @@ func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.Nod
 				cmp.Compare(a.ID, b.ID))
 		})
 		chosen = append(chosen, best.ID)
-		if best.MachineSilent {
-			silent = append(silent, best.ID)
-		}
 		inZone[best.Zone]++
 		candidates = slices.DeleteFunc(candidates, func(node backend.NodeStatus) bool { return node.Machine == best.Machine })
-	}
-	if count == 3 && len(silent) == 1 {
-		chosen = slices.DeleteFunc(chosen, func(id topology.NodeID) bool { return id == silent[0] })
 	}
 	slices.Sort(chosen)
 	return chosen

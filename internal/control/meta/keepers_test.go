@@ -87,27 +87,25 @@ func TestALargeClusterPutsOffOnlyAChangeThatSpreadsSoundKeepers(t *testing.T) {
 	}
 }
 
-func TestThreeKeepersAreTwoWhileAMachineIsSilent(t *testing.T) {
+func TestADeadKeeperStaysUntilItIsReplaced(t *testing.T) {
 	type ids = []topology.NodeID
 	for name, test := range map[string]struct {
 		size          topology.NodeID
 		state         backend.NodeState
-		silent        bool
 		current, want ids
 	}{
-		"its machine refuses":    {3, backend.NodeDead, false, ids{1, 2, 3}, ids{1, 2, 3}},
-		"its machine is silent":  {3, backend.NodeDead, true, ids{1, 2, 3}, ids{1, 2}},
-		"another can replace it": {4, backend.NodeDead, true, ids{1, 2, 3}, ids{1, 2, 4}},
-		"it stays away":          {3, backend.NodeDead, true, ids{1, 2}, ids{1, 2}},
-		"only its machine is up": {3, backend.NodeSuspect, false, ids{1, 2}, ids{1, 2}},
-		"it returns":             {3, backend.NodeLive, false, ids{1, 2}, ids{1, 2, 3}},
-		"it is removed for good": {3, backend.NodeRemoved, false, ids{1, 2}, ids{1}},
+		"nothing can replace it": {3, backend.NodeDead, ids{1, 2, 3}, ids{1, 2, 3}},
+		"another can replace it": {4, backend.NodeDead, ids{1, 2, 3}, ids{1, 2, 4}},
+		"it stays away":          {3, backend.NodeDead, ids{1, 2}, ids{1, 2}},
+		"only its machine is up": {3, backend.NodeSuspect, ids{1, 2}, ids{1, 2}},
+		"it returns":             {3, backend.NodeLive, ids{1, 2}, ids{1, 2, 3}},
+		"it is removed for good": {3, backend.NodeRemoved, ids{1, 2}, ids{1}},
 	} {
 		var nodes []backend.NodeStatus
 		for id := range test.size {
 			nodes = append(nodes, backend.NodeStatus{Node: topology.Node{ID: id + 1, Machine: fmt.Sprint(id)}, State: backend.NodeLive})
 		}
-		nodes[2].State, nodes[2].MachineSilent = test.state, test.silent
+		nodes[2].State = test.state
 		got := chooseAnswering(clock.FirstSet(test.current...), nodes, func(id topology.NodeID) bool { return nodes[id-1].State == backend.NodeLive })
 		if !slices.Equal(got, test.want) {
 			t.Errorf("%s: got %v, want %v", name, got, test.want)

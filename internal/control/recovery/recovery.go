@@ -250,7 +250,8 @@ func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan
 	if err := errors.Join(s.meta.Flush(ctx), s.awaitClock(ctx)); err != nil {
 		return err
 	}
-	return errors.Join(s.giveUpLost(ctx, plan.Lost, done), s.acceptGaps(ctx, found.view.Catalog, done), s.meta.Flush(ctx), s.raiseSequences(ctx, done), s.coverLostColumns(ctx, done.Gone))
+	return errors.Join(s.giveUpLost(ctx, plan.Lost, done), s.acceptGaps(ctx, found.view.Catalog, done), s.meta.Flush(ctx),
+		s.raiseSequences(ctx, done), s.coverLostColumns(ctx, done.Gone), s.awaitDismissal(ctx, plan.Lost))
 }
 
 // spreadView has every survivor save this node's View, so that none lets a lost node in, even after a restart.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"shoal/internal/control/recovery"
+	"shoal/internal/tests/tier"
 )
 
 func TestEveryNodeThatDoesNotAnswerIsNamedAtOnce(t *testing.T) {
@@ -20,4 +21,16 @@ func TestEveryNodeThatDoesNotAnswerIsNamedAtOnce(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAfterARecoveryNoRebootWaitsForTheLostNode(t *testing.T) {
+	tier.Long(t)
+	c := start(t, 3)
+	c.run(0, insertOrder)
+	c.Crash(2)
+	c.recover(0, 3)
+	c.Crash(0, 1)
+	c.Restart(0)
+	c.Restart(1)
+	c.expectCount(1, "work_orders", 1)
 }

@@ -112,17 +112,8 @@ func TestACopyThatMissedASplitBringsBackThePiecesThatAreGone(t *testing.T) {
 				c.expectDevice(3, device, want)
 				c.write(3, device, 3)
 			}
-			view := c.Node(0).Meta().View()
 			c.Crash(0)
 			c.Restart(0)
-			// While the meta range or the clock still counts a lost node, a rebooted one waits for it. Otherwise it needs no help.
-			if slices.ContainsFunc([]topology.NodeID{2, 3}, func(lost topology.NodeID) bool {
-				_, listed := view.Meta.ReplicaOn(lost)
-				return listed || view.Keepers.Contains(lost)
-			}) {
-				t.Log("vouching for node 1")
-				c.Vouch(0)
-			}
 			c.AwaitReplication()
 			for device, want := range rounds {
 				c.expectDevice(0, device, want+1)

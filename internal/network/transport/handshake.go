@@ -57,7 +57,7 @@ func (t *Transport) connect(ctx context.Context, address string, hello greeting)
 	}
 	raw, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
-		return nil, markUnanswered(err)
+		return nil, err
 	}
 	return t.handshake(ctx, raw, tls.Client, func(c *connection) error {
 		if err := c.writeJSON(hello); err != nil {

@@ -57,9 +57,6 @@ type peer struct {
 	dialFailure  error
 	redialAt     time.Time
 	redialPause  time.Duration
-	// unanswered says that the last dial had no answer from the machine. answeredAt is when a dial, of either end, last had.
-	unanswered bool
-	answeredAt time.Time
 }
 
 func (t *Transport) peer(id topology.NodeID) *peer {
@@ -125,9 +122,6 @@ func (p *peer) dial(l *link, address string) {
 		p.redialPause = min(max(2*p.redialPause, minRedialPause), MaxRedialPause)
 		p.address, p.dialFailure, p.redialAt = "", err, time.Now().Add(p.redialPause)
 		p.triesLearned = address != p.learned
-		if _, p.unanswered = errors.AsType[unansweredError](err); !p.unanswered {
-			p.answeredAt = time.Now()
-		}
 		p.mu.Unlock()
 		t.failedDials.Add(1)
 		l.fail(err)
@@ -157,7 +151,6 @@ func (p *peer) reached(address string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.address, p.learned, p.redialAt, p.redialPause = address, address, time.Time{}, 0
-	p.unanswered, p.answeredAt = false, time.Now()
 }
 
 // adopt sends on a link that the peer made, or keeps it as a spare if its lane has one.

@@ -211,6 +211,9 @@ func (d *disk) startWrite() {
 
 	log, records, keep := d.log, d.syncing.records, d.keep
 	note := syncPoint{epoch: h.identity.epoch, run: h.identity.run(), position: d.next - 1}.append(nil)
+	if !h.held.unproven {
+		note = append(note, h.lifeTag()...)
+	}
 	if age := h.tuning.SegmentAge; age > 0 && h.now >= max(d.endedAt, h.identity.startedAt)+age {
 		d.endedAt = h.now
 		log.EndSegment()

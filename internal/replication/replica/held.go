@@ -46,15 +46,16 @@ type sharedMark struct {
 }
 
 // restore takes the marks of the disk's last run, if they are there. Those of any other are not the disk's newest.
-// last is 0 if that run was in another epoch.
-func (x *heldMarks) restore(last runID) {
+// last is 0 if that run was in another epoch. proven says that its life goes on, as under a trusted anchor, and that it had rejoined.
+func (x *heldMarks) restore(last runID, proven bool) {
 	h := x.host
+	proven = proven && last != 0
 	x.byRange, x.forgotten = map[topology.RangeID]heldMark{}, never
 	if h.identity.epochIsNew {
 		x.forgotten = 0
 	}
 	if h.config.Shared == nil {
-		x.unproven = !h.identity.epochIsNew
+		x.unproven = !proven && !h.identity.epochIsNew
 		return
 	}
 	x.layOut()
@@ -76,7 +77,7 @@ func (x *heldMarks) restore(last runID) {
 		}
 	}
 	_, noted := x.byRange[unprovenKey]
-	x.setUnproven((x.unproven || noted || !survived) && !h.identity.epochIsNew)
+	x.setUnproven((x.unproven || noted || !survived && !proven) && !h.identity.epochIsNew)
 	x.passOn(last)
 }
 

@@ -78,7 +78,7 @@ func sampleSharedMemory() []byte {
 	memory := make(fixedMemory, 96)
 	h := &Host{config: Config{Shared: memory}}
 	h.held.host, h.identity.runs, h.identity.epochIsNew, h.disk.writing = h, []run{{id: 3}}, true, true
-	h.held.restore(4)
+	h.held.restore(4, false)
 	h.held.head.forgotten.Store(2)
 	h.held.hold(5, mark{6, 7, 8}, false)
 	h.held.hold(5, mark{9, 10, 11}, false)

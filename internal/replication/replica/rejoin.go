@@ -56,6 +56,8 @@ func (h *Host) witnesses() (nodes []topology.NodeID) {
 func (h *Host) reviewRejoins() {
 	if h.held.unproven && h.identity.verified && !slices.ContainsFunc(h.ordered, func(r *replica) bool { return r.rejoin != nil && r.usable() }) {
 		h.held.setUnproven(false)
+		// The anchors note that with the next write.
+		h.disk.recordIdentity()
 		h.rejoinUntil = h.now + newcomersRejoinFor
 	}
 }

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"time"
 
 	"shoal/internal/storage/wal"
@@ -24,22 +26,28 @@ type Machine interface {
 
 // resumeLife ends the node's life unless the log ends where that noted. A kill may have come between a sync and its note,
 // in the noted run and in each since. A log that goes further was written by a program that took no notes, and may have been rolled back meanwhile.
-func (h *Host) resumeLife() {
+// It reports whether the life goes on, and its replicas had all rejoined.
+func (h *Host) resumeLife() (proven bool) {
 	if h.config.Machine != nil {
 		// A delay between the two looks can only cost this node its life, and not its peers theirs.
 		age := h.config.Machine.Age()
 		h.timerOffset = age - h.scheduler.Now()
 	}
 	if h.config.Anchors.Last == nil {
-		return
+		return false
 	}
 	in := wire.NewReader(h.config.Anchors.Last)
 	last := readSyncPoint(&in)
 	if in.Err() != nil || len(h.identity.runs) == 0 || !h.identity.remembers(last) ||
 		h.disk.synced > last.position+1+wal.Position(h.identity.run().number()-last.run.number()) {
 		h.renewLife("its log is not as it was left")
+		return false
 	}
+	return h.life != 0 && bytes.HasPrefix(h.config.Anchors.Last[len(h.config.Anchors.Last)-in.Len():], h.lifeTag())
 }
+
+// lifeTag ends a note that is written once the replicas have rejoined in the present life. A trusted anchor has no room for all of a Life.
+func (h *Host) lifeTag() []byte { return binary.LittleEndian.AppendUint32(nil, uint32(h.life)) }
 
 // Timers may drift apart by a part in driftShare, as while one is slewed, and by leastStandstill besides.
 const leastStandstill, driftShare = 100 * time.Millisecond, 8

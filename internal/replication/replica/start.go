@@ -32,8 +32,8 @@ func (h *Host) readStore() ([]*replica, error) {
 
 func (h *Host) start(findings wal.Findings, saved []*replica) {
 	h.identity.startedAt = h.now
-	h.resumeLife()
-	h.held.restore(h.identity.startRun(findings, h.config.TrustFiles))
+	proven := h.resumeLife()
+	h.held.restore(h.identity.startRun(findings, h.config.TrustFiles), proven)
 	h.identity.checkAnchors(h.config.Anchors.Found)
 	if h.identity.moved != 0 {
 		h.logger.Warn("the data folder is a copy, and may be out of date; its replicas will be rebuilt from peers. " +

@@ -126,18 +126,21 @@ func isStuck(r backend.RangeStatus) bool {
 	return r.Leader == 0 && len(r.Silent)+len(r.Lacking)+len(r.Awaited) > 0
 }
 
-// isDueToJoin reports whether a range has two voters, as after a demotion, and has yet to choose a third that this node could be.
+// isDueToJoin reports whether a range has two voters, and has yet to choose a third that this node could be.
+// One whose keys the node held may only seem not to fit, since the old replica still takes room.
 func (n *Node) isDueToJoin(view *meta.View, r backend.RangeStatus) bool {
 	if isStuck(r) || len(r.Range.Replicas) != backend.WantedVoters-1 {
 		return false
 	}
 	own, _ := view.Node(n.ID())
-	load := n.load(0)
-	return own.State == meta.Active && load.Fits(r.Range.ID, r.Bytes, r.Sensors) &&
-		!slices.ContainsFunc(r.Range.Replicas, func(m topology.Replica) bool {
-			other, _ := view.Node(m.Node)
-			return other.Machine == own.Machine
-		})
+	sharesMachine := slices.ContainsFunc(r.Range.Replicas, func(m topology.Replica) bool {
+		other, _ := view.Node(m.Node)
+		return other.Machine == own.Machine
+	})
+	if own.State != meta.Active || sharesMachine {
+		return false
+	}
+	return n.hadKeysOf(r.Range) || new(n.load(0)).Fits(r.Range.ID, backend.WithoutSlack(r.Bytes), r.Sensors)
 }
 
 // hasLeftShort reports whether a range has dropped this node while it was away, and its replacement has yet to vote.
@@ -147,9 +150,11 @@ func (n *Node) hasLeftShort(r backend.RangeStatus) bool {
 	if _, listed := r.Range.ReplicaOn(n.ID()); listed || isStuck(r) || voters >= backend.WantedVoters || voters == len(r.Range.Replicas) {
 		return false
 	}
-	return slices.ContainsFunc(n.heldAtStart, func(held *topology.Range) bool {
-		return held.ID == r.Range.ID || held.Span.Overlaps(r.Range.Span)
-	})
+	return n.hadKeysOf(r.Range)
+}
+
+func (n *Node) hadKeysOf(r *topology.Range) bool {
+	return slices.ContainsFunc(n.heldAtStart, func(held *topology.Range) bool { return held.ID == r.ID || held.Span.Overlaps(r.Span) })
 }
 
 // noteHeld runs before the replicas can hear that they were removed.

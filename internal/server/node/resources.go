@@ -76,8 +76,7 @@ func (n *Node) fill() (float64, backend.Room) {
 		spare := n.segments.SpareBytes()
 		data := float64(n.store.DiskBytes() + max(0, n.segments.Bytes()-spare))
 		fill = max(fill, data/max(1, data+float64(usage.AvailBytes)))
-		// A replica takes more while it arrives, until Pebble has compacted it.
-		room.Bytes = max(0, int64(usage.AvailBytes)-n.owedBytes()-diskMargin(usage))/5*4 + spare
+		room.Bytes = backend.WithoutSlack(max(0, int64(usage.AvailBytes)-n.owedBytes()-diskMargin(usage))) + spare
 	}
 	return fill, room
 }

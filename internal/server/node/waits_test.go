@@ -2,23 +2,22 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"shoal/internal/replication/replica"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
-	"shoal/internal/system/fault"
 	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/version"
 )
 
 const countOrders = "SELECT count(*) FROM orders"
@@ -137,6 +136,27 @@ func TestABareMajorityWithTrustedAnchorsServesUnaidedAfterAPowerCut(t *testing.T
 	}
 }
 
+func TestTrustedAnchorsSpareABareMajorityTheWaitBeforeRangesHaveLives(t *testing.T) {
+	tier.Long(t)
+	c := startWithAnOrder(t, 3, nodetest.AtVersion6, func(config *node.Config) { config.AnchorDir, config.TrustAnchor = "anchors", true })
+	c.Crash(0, 1, 2)
+	restart(c, 1, 2)
+	c.Await(1, "1", countOrders)
+}
+
+func TestATrustedAnchorDoesNotConfirmALifeThatItsPeersHaveNot(t *testing.T) {
+	tier.Long(t)
+	var configs []*node.Config
+	c := startWithAnOrder(t, 3, nodetest.AtVersion6, func(config *node.Config) { config.AnchorDir, configs = "anchors", append(configs, config) })
+	c.Crash(0, 1, 2)
+	configs[1].TrustAnchor, configs[2].TrustAnchor = true, true
+	for range 2 {
+		restart(c, 1, 2)
+		c.Await(1, "true", "SELECT bool_and(problem LIKE 'waits for node 1:%')::text FROM shoal.ranges")
+		c.Crash(1, 2)
+	}
+}
+
 func TestAVolumeThatIsRolledBackUnderLivingMemoryEndsTheLife(t *testing.T) {
 	tier.Long(t)
 	c := startWithAnOrder(t, 3)
@@ -151,80 +171,42 @@ func TestAVolumeThatIsRolledBackUnderLivingMemoryEndsTheLife(t *testing.T) {
 	c.Await(2, "2", countOrders)
 }
 
-func TestASilentMachineIsDemotedUntilItReturnsAndOneThatRefusesIsNot(t *testing.T) {
+func TestAVoterThatWasLongSilentStandsInForAnother(t *testing.T) {
 	tier.Long(t)
-	const deadAfter = 2 * time.Second
+	const deadAfter = time.Second
 	c := startWithAnOrder(t, 3, func(config *node.Config) { config.DeadAfter = deadAfter })
-	awaitMembers := func(voters string, keepers ...topology.NodeID) {
-		t.Helper()
-		c.Await(0, "true", fmt.Sprintf("SELECT bool_and(voters = '%s')::text FROM shoal.ranges", voters))
-		c.Eventually(func(context.Context) error {
-			for slot := range 2 {
-				if got := c.Node(slot).Meta().View().Keepers.Nodes(); !slices.Equal(got, keepers) {
-					return fmt.Errorf("the keepers are %v", got)
+	c.Kill(2)
+	end := c.Silence(2)
+	c.Await(0, "dead", "SELECT state FROM shoal.nodes WHERE node_id = 3")
+	// Nothing may happen in this time, so it cannot be too long.
+	time.Sleep(8 * deadAfter)
+	c.Await(0, "", "INSERT INTO orders VALUES (2) ON CONFLICT DO NOTHING")
+	c.Kill(1)
+	end()
+	restart(c, 2)
+	c.Await(2, "2", countOrders)
+}
+
+// Release 0.6.0 dropped a silent voter so.
+func TestANodeThatWasDroppedWithNoReplacementVotesAgainBeforeItIsReady(t *testing.T) {
+	tier.Long(t)
+	c := startWithAnOrder(t, 3)
+	c.Crash(2)
+	c.Eventually(func(ctx context.Context) (err error) {
+		for slot := range 2 {
+			for _, id := range []topology.RangeID{topology.MetaRange, topology.GlobalRange, topology.FirstDeviceRange} {
+				host := c.Node(slot).Admin().Host
+				if _, listed := host.LookupID(id).Range.ReplicaOn(3); listed {
+					err = errors.Join(err, fmt.Errorf("range %d has node 3", id), host.Change(ctx, id, replica.Remove{Node: 3}))
 				}
 			}
-			return nil
-		})
-	}
-	c.Crash(2)
-	c.Await(0, "dead", "SELECT state FROM shoal.nodes WHERE node_id = 3")
-	time.Sleep(deadAfter)
-	awaitMembers("{1,2,3}", 1, 2, 3)
-
-	end := c.Silence(2)
-	awaitMembers("{1,2}", 1, 2)
-	c.Crash(0, 1)
-	restart(c, 0, 1)
+		}
+		return err
+	})
 	c.Await(1, "", "INSERT INTO orders VALUES (2) ON CONFLICT DO NOTHING")
-	awaitMembers("{1,2}", 1, 2)
-
-	end()
 	restart(c, 2)
 	c.Eventually(c.Node(2).Ready)
 	// Ready means that the next machine may go.
 	c.Crash(0)
 	c.Await(2, "2", countOrders)
-}
-
-func TestADemotedNodeIsNotReadyUntilItsReplacementVotes(t *testing.T) {
-	tier.Long(t)
-	c := startWithAnOrder(t, 3, func(config *node.Config) { config.DeadAfter = 2 * time.Second })
-	c.Await(0, "", "ALTER SYSTEM SET shoal.balancing = off")
-	spare := c.Add()
-	c.Await(spare, "1", countOrders)
-	// The copy takes longer than the reboot.
-	c.SetFaults(spare, fault.Plan{SyncDelayMillis: 3000})
-	c.Crash(2)
-	end := c.Silence(2)
-	c.Await(0, "true", "SELECT (bool_and(NOT 3 = ANY(voters)) AND bool_or(learners = '{4}'))::text FROM shoal.ranges")
-	end()
-	c.Restart(2)
-	healed := time.AfterFunc(8*time.Second, func() { c.SetFaults(spare, fault.Plan{}) })
-	defer healed.Stop()
-	c.Eventually(c.Node(2).Ready)
-	var fewest int
-	if err := c.Connect(0).QueryRow(t.Context(), "SELECT min(cardinality(voters)) FROM shoal.ranges").Scan(&fewest); err != nil || fewest < 3 {
-		t.Errorf("the next machine may go, though a range has %d voters (%v)", fewest, err)
-	}
-	c.SetFaults(spare, fault.Plan{})
-}
-
-// That release would be ready on its return before it votes again.
-func TestANodeOfTheLastReleaseIsNotDemoted(t *testing.T) {
-	tier.Long(t)
-	const deadAfter = 2 * time.Second
-	c := startWithAnOrder(t, 3, nodetest.AtVersion6, func(config *node.Config) { config.DeadAfter = deadAfter })
-	c.Crash(2)
-	old, _ := c.Node(0).Meta().View().Node(3)
-	old.Program.Newest = version.V6
-	c.Eventually(func(ctx context.Context) error { return c.Node(0).Meta().Register(ctx, old) })
-	defer c.Silence(2)()
-	c.Await(0, "dead", "SELECT state FROM shoal.nodes WHERE node_id = 3")
-	time.Sleep(3 * deadAfter)
-	const kept = "SELECT bool_and(voters = '{1,2,3}') AND (SELECT bool_and(keeper) FROM shoal.nodes) FROM shoal.ranges"
-	var whole bool
-	if err := c.Connect(0).QueryRow(t.Context(), kept).Scan(&whole); err != nil || !whole {
-		t.Errorf("it has been dropped (%v)", err)
-	}
 }

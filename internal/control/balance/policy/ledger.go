@@ -12,6 +12,8 @@ const (
 	// maxArrivals bounds the voters that a node builds at once, and maxRepairs those of them that
 	// repair brings, which comes when the remaining nodes are busiest.
 	maxArrivals, maxRepairs = 4, 1
+	// The repair of a tiny range is all round trips, so tinyRepairs of them count as one.
+	tinyRepairs, tinyBytes, tinySensors = 16, 1 << 20, 500
 	// RenewEvery is how often a leader renews the claim of a step that is under way. claimLife frees one whose leader has gone.
 	RenewEvery, claimLife = time.Second, 5 * time.Second
 	// reliefEcho is how long a move takes to show in a machine's CPU or a node's memory.
@@ -67,6 +69,14 @@ type Claim struct {
 
 func (c *Claim) budgeted() bool { return c.Purpose == ForLoad && !c.Piece || c.Purpose == ForPacking }
 
+// effort is how much of an arrival the claim counts for.
+func (c *Claim) effort() float64 {
+	if c.Purpose == ForRepair && c.Bytes < tinyBytes && c.Sensors < tinySensors {
+		return 1.0 / tinyRepairs
+	}
+	return 1
+}
+
 // Side is a node's part in a step.
 type Side uint8
 
@@ -120,7 +130,7 @@ type ledgerEntry struct {
 // the claims before it, and records the claim if so.
 func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.NodeLoad, c *Cluster) bool {
 	maps.DeleteFunc(l.entries, func(id topology.RangeID, e ledgerEntry) bool { return e.expires <= now || id == claim.Range })
-	work, weight, arrivals, repairs, leaderMoves, reliefs := own.WorkMillisPerSecond, own.Weight, 0, 0, 0, 0
+	work, weight, arrivals, repairs, leaderMoves, reliefs := own.WorkMillisPerSecond, own.Weight, 0.0, 0.0, 0, 0
 	bytes, sensors := claim.Bytes, claim.Sensors
 	for _, e := range l.entries {
 		if e.side == Source {
@@ -139,8 +149,8 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 			if claim.Purpose == ForRepair && claim.Bytes <= maxQuickMoveBytes && e.Bytes > maxQuickMoveBytes {
 				continue
 			}
-			if arrivals++; e.Purpose == ForRepair || e.Purpose == ForZones {
-				repairs++
+			if arrivals += e.effort(); e.Purpose == ForRepair || e.Purpose == ForZones {
+				repairs += e.effort()
 			}
 		}
 	}

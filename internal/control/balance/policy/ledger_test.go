@@ -23,3 +23,18 @@ func TestAZoneThatReturnsTakesSmallVotersBackSooner(t *testing.T) {
 		}
 	}
 }
+
+func TestTinyRangesAreRepairedSeveralAtOnce(t *testing.T) {
+	for claim, want := range map[Claim]int{{}: tinyRepairs, {Bytes: 10 << 20}: 1, {Sensors: 5000}: 1} {
+		var ledger Ledger
+		admitted := 0
+		for claim.Range = 3; claim.Range < 100; claim.Range++ {
+			if ledger.Admit(0, &claim, Target, backend.NodeLoad{}, new(Cluster)) {
+				admitted++
+			}
+		}
+		if admitted != want {
+			t.Errorf("a node took %d repairs of %d bytes and %d sensors at once", admitted, claim.Bytes, claim.Sensors)
+		}
+	}
+}

@@ -10,6 +10,7 @@
 package policy
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -263,7 +264,7 @@ func firstStep(now time.Duration, r *Range, c *Cluster, rules ...rule) (Step, bo
 		if step, ok := rule(now, r, c); ok {
 			step.Range, step.Generation = r.ID, r.Generation
 			if step.Claim != nil && step.Kind != TransferLeader {
-				step.Claim.Bytes, step.Claim.Sensors = r.Bytes, r.Sensors
+				step.Claim.Bytes, step.Claim.Sensors = cmp.Or(step.Claim.Bytes, r.Bytes), r.Sensors
 			}
 			return step, true
 		}

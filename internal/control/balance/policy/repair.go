@@ -10,8 +10,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// repair keeps the wanted number of voters on separate machines that are staying. Only a
-// Demotion drops a voter that cannot be replaced, since a dead node may yet return.
+// repair keeps the wanted number of voters on separate machines that are staying. It never
+// drops a voter that it cannot replace, since a dead node may yet return.
 func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 	current, wanted := voters(r.Range), c.WantedVoters(r.ID)
 	claim := &Claim{Range: r.ID, Purpose: ForRepair, Weight: r.weight()}
@@ -33,6 +33,13 @@ func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 	reason := fmt.Sprintf("repair: the range has %d of %d voters", len(current), wanted)
 	if len(current) < wanted && (len(current) != backend.WantedVoters || c.mayGrow(r)) {
 		if to := p.placeForRepair(r, 0, c); to != nil {
+			return Step{Kind: AddVoter, To: to.ID, Claim: claim, Reason: reason}, true
+		}
+		// A third copy is worth a try with no slack. It is given up if it does fill the disk.
+		bare := *r
+		bare.Bytes = backend.WithoutSlack(r.Bytes)
+		if to := p.placeForRepair(&bare, 0, c); to != nil && len(current) < backend.WantedVoters {
+			claim.Bytes = bare.Bytes
 			return Step{Kind: AddVoter, To: to.ID, Claim: claim, Reason: reason}, true
 		}
 	}

@@ -99,7 +99,7 @@ func TestADeadVoterTooManyIsDroppedAndNotMoved(t *testing.T) {
 func TestTheClaimOfALeaderThatHasGoneSoonLapses(t *testing.T) {
 	var ledger Ledger
 	admit := func(now time.Duration, id topology.RangeID) bool {
-		return ledger.Admit(now, &Claim{Range: id, Purpose: ForRepair}, Target, backend.NodeLoad{}, evenCluster(3, 0, 0))
+		return ledger.Admit(now, &Claim{Range: id, Purpose: ForRepair, Bytes: tinyBytes}, Target, backend.NodeLoad{}, evenCluster(3, 0, 0))
 	}
 	admit(0, 7)
 	for now := RenewEvery; now <= 2*time.Minute; now += RenewEvery {
@@ -254,5 +254,28 @@ func TestACrowdKeepsItsDataAndItsMetaRangeApart(t *testing.T) {
 	meta.ID = topology.MetaRange
 	if step, _ := repairOf(meta, c); step.From != 31 || slices.Contains(c.pool, c.node(step.To)) {
 		t.Errorf("the meta range takes the step %+v", step)
+	}
+}
+
+func TestOnlyARemovedVoterIsDroppedWithNoReplacement(t *testing.T) {
+	for state, dropped := range map[backend.NodeState]bool{backend.NodeSuspect: false, backend.NodeDead: false, backend.NodeDraining: false, backend.NodeRemoved: true} {
+		nodes, r := nodesAt("a1 a2 a3"), settledOn(1, 2, 3)
+		nodes[2].State = state
+		c := NewCluster(nodes, false)
+		_, repairs := repairOf(r, c)
+		if step, ok := c.Dismissal(r.Range); repairs || ok != dropped || ok && step.From != 3 {
+			t.Errorf("a voter that is %s gets the step %+v, and a repair: %t", state, step, repairs)
+		}
+	}
+}
+
+func TestAThirdVoterGoesToADiskThatHasNoSlackForIt(t *testing.T) {
+	for free, fits := range map[int64]bool{105 << 20: true, 95 << 20: false} {
+		nodes, r := nodesAt("a1 a2 a3"), settledOn(1, 2)
+		r.Bytes, nodes[2].Room = 100<<20, backend.Room{Measured: true, Bytes: backend.WithoutSlack(free)}
+		c := NewCluster(nodes, false)
+		if step, ok := repairOf(r, c); ok != fits || ok && !new(Ledger).Admit(0, step.Claim, Target, nodes[2].NodeLoad, c) {
+			t.Errorf("with %d MiB free, the step is %+v", free>>20, step)
+		}
 	}
 }

@@ -37,11 +37,11 @@ const zombie = "zombie"
 
 // CutsNetwork reports whether a fault needs the firewall.
 func CutsNetwork(kind string) bool {
-	return slices.Contains([]string{"partition", "oneway", "lossy", "cutmajority", "amnesia", "storm", "hubs", zombie, "flicker", "zone", "demotion"}, kind)
+	return slices.Contains([]string{"partition", "oneway", "lossy", "cutmajority", "amnesia", "storm", "hubs", zombie, "flicker", "zone", "longcut"}, kind)
 }
 
 func losesDisk(kind string) bool {
-	return slices.Contains([]string{"wipe", "olddisk", "drain", "oldvolume", "damage", badDisk, "fulldisk", zombie, "longdown", "amnesia", "storm", "rollback", "demotion"}, kind)
+	return slices.Contains([]string{"wipe", "olddisk", "drain", "oldvolume", "damage", badDisk, "fulldisk", zombie, "longdown", "amnesia", "storm", "rollback", "longcut"}, kind)
 }
 
 // A nemesis injects one kind of fault at a time, and lets the cluster recover before the next.
@@ -140,7 +140,7 @@ func (m *nemesis) strike(ctx context.Context, f *history.Fault) error {
 		return m.zombie(ctx, f)
 	case "hubs", "naps":
 		return m.hubs(ctx, f)
-	case "reboot", "rebootall", "stall", "stallboot", "flicker", "zone", "rollback", "blackout", "trustanchor", "demotion":
+	case "reboot", "rebootall", "stall", "stallboot", "flicker", "zone", "rollback", "blackout", "trustanchor", "longcut":
 		return m.machine(ctx, f, n, length)
 	case "byhand":
 		return m.byHand(ctx)

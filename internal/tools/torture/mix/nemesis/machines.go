@@ -18,7 +18,7 @@ import (
 
 // machineFaults are no part of "all", so that a seed keeps its choice of faults.
 var machineFaults = []string{"reboot", "rebootall", "stall", "stallboot", "flicker", "zone", "byhand", "nocopy", "lone", "flood", "ownreplicas", "powercut", "nobucket", "coldbucket", "release",
-	"rollback", "blackout", "trustanchor", "demotion"}
+	"rollback", "blackout", "trustanchor", "longcut"}
 
 // reboot kills nodes, and deletes the shared memory that they had mapped.
 func (m *nemesis) reboot(ctx context.Context, f *history.Fault, length time.Duration, victims ...*traffic.Node) error {
@@ -82,8 +82,8 @@ func (m *nemesis) machine(ctx context.Context, f *history.Fault, drawn *traffic.
 		return m.rollBack(ctx, f)
 	case "blackout", "trustanchor":
 		return m.blackout(ctx, f, drawn)
-	case "demotion":
-		return m.demotion(ctx, f, drawn)
+	case "longcut":
+		return m.longCut(ctx, f, drawn)
 	case "zone":
 		zone := func(n *traffic.Node) string { return n.Flag("--zone") }
 		lost := zone(m.Nodes[m.rng.IntN(len(m.Nodes))])

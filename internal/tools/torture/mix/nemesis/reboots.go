@@ -105,17 +105,15 @@ func (m *nemesis) blackout(ctx context.Context, f *history.Fault, missing *traff
 	}, missing)
 }
 
-// demotion cuts a machine off for longer than --dead-after. A reboot of all the others must then wait for nobody.
-func (m *nemesis) demotion(ctx context.Context, f *history.Fault, missing *traffic.Node) error {
-	others := except(m.Cluster, missing)
+// longCut cuts a machine off for longer than --dead-after. When it returns, it must at once stand in for a node that is killed.
+func (m *nemesis) longCut(ctx context.Context, f *history.Fault, away *traffic.Node) error {
+	others := except(m.Cluster, away)
 	defer func() { f.Victims = ids(m.Nodes) }()
-	return m.Firewall.Cut(bothWays([]*traffic.Node{missing}, others, faults.Everything), func() error {
-		runner.Sleep(ctx, longTime)
-		if err := m.reboot(ctx, f, 0, others...); err != nil {
-			return err
-		}
-		return m.serveWithout(ctx, f, missing)
-	})
+	if err := m.Firewall.Cut(bothWays([]*traffic.Node{away}, others, faults.Everything), func() error { return waitFor(ctx, longTime) }); err != nil {
+		return err
+	}
+	killed := others[m.rng.IntN(len(others))]
+	return m.down(f, syscall.SIGKILL, func() error { return m.serveWithout(ctx, f, killed) }, killed)
 }
 
 // serveWithout wants every other node to answer for all devices, and leaves them a while to take writes.
