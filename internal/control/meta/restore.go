@@ -137,7 +137,8 @@ func (v *View) leap(recovery Recovery) error {
 	v.Revision = max(v.Revision+revisionLeap, uint64(max(recovery.At, 0)))
 	v.Era = v.Revision
 	leapt := v.Catalog.Clone()
-	leapt.Version += revisionLeap
+	// Release 0.5.0 may have raised the version of another history to the time.
+	leapt.Version = max(leapt.Version+revisionLeap, v.Revision)
 	leapt.NextTableID = max(leapt.NextTableID, recovery.NextTable) + tableIDLeap
 	leapt.ColumnsInDoubt = true
 	if recovery.Copied {

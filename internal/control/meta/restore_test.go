@@ -34,3 +34,14 @@ func TestTheChosenHistoryPassesTheTableIDsOfTheOther(t *testing.T) {
 		t.Fatalf("the next id is %d, with the error %v", chosen.view.Catalog.NextTableID, err)
 	}
 }
+
+// The clock goes on naming the highest version that any keeper has heard of, and snapshots wait for it.
+func TestTheChosenHistoryPassesTheCatalogVersionOfTheOther(t *testing.T) {
+	const leaptAt = 1_700_000_000_000_000
+	chosen := newState()
+	chosen.run(command{Register: []Node{{Folder: "a"}}, Catalog: []byte(`{"Version":1}`)})
+	restore, err := decodeCommand(RestoreCommand(chosen.view, chosen.view.Keepers, Recovery{At: leaptAt + 1}, true))
+	if chosen.apply(restore); err != nil || chosen.view.Catalog.Version <= leaptAt {
+		t.Fatalf("the version is %d, with the error %v", chosen.view.Catalog.Version, err)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"shoal/internal/router/directory"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -32,6 +33,8 @@ type Copy struct {
 	// Absorbs, Frozen and Thawing say how it stands in merges. The last two are the names on the wire of replica.RangeStatus.MergeLocked and Unlocking.
 	Absorbs         []topology.RangeID
 	Frozen, Thawing bool
+	// Formers lists the former ids of rewritten tables under which it has rows. It needs cluster version 8.
+	Formers []catalog.TableID
 
 	// A Plan sets the rest, for a copy that it revives.
 
@@ -76,6 +79,8 @@ type Plan struct {
 	Unmendable []Unmendable
 	// Gaps names the buckets that earlier recoveries have left in doubt, and that are no longer refused.
 	Gaps []string
+	// Kept lists the tables that have the rows which survivors hold only from before a rewrite.
+	Kept []KeptRows
 	// LeftArchives are the places in a bucket where the cluster no longer writes or deletes.
 	LeftArchives []string
 	// Failure says why an Order that was being applied stopped. Revive then lists only what was revived.

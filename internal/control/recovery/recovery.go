@@ -181,6 +181,7 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 	if slices.Sort(plan.Vouched); !order.Apply {
 		plan.Reindex = needsReindex(known, len(plan.Revive) > 0)
 		plan.Unmendable, plan.Gaps = found.unmendable(plan.Revive), describeGaps(known)
+		plan.Kept = keepFormers(known.Clone(), plan.Revive, nil)
 		return s.planLosses(ctx, found, plan)
 	}
 	if plan.MetaGone {
@@ -254,6 +255,26 @@ func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan
 		s.raiseSequences(ctx, done), s.coverLostColumns(ctx, done.Gone), s.awaitDismissal(ctx, plan.Lost))
 }
 
+// announce changes the catalog, and returns once every survivor knows.
+func (s service) announce(ctx context.Context, edit func(*catalog.Catalog)) error {
+	if err := s.awaitClock(ctx); err != nil {
+		return err
+	}
+	var announced uint64
+	err := s.meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		announced = c.Version + 1
+		edit(c)
+		return nil
+	})
+	if err == nil {
+		_, err = s.meta.CatalogAt(ctx, announced)
+	}
+	if err != nil {
+		return err
+	}
+	return s.spreadView(ctx)
+}
+
 // spreadView has every survivor save this node's View, so that none lets a lost node in, even after a restart.
 func (s service) spreadView(ctx context.Context) error {
 	var telling errgroup.Group
@@ -291,7 +312,7 @@ func (s service) reviveData(ctx context.Context, lost []topology.NodeID, done *P
 		if err := s.setAside(ctx, found, due, done); err != nil {
 			return err
 		}
-		if err := s.announceMendings(ctx, found, due); err != nil {
+		if err := errors.Join(s.announceMendings(ctx, found, due), s.keepRewritten(ctx, due, done), s.unfillViews(ctx, due)); err != nil {
 			return err
 		}
 		for _, survivor := range due {

@@ -92,24 +92,15 @@ func (s service) announceMendings(ctx context.Context, found *survey, survivors 
 	if len(survivors) == 0 || len(s.meta.Catalog().Freezes) == 0 {
 		return nil
 	}
-	if err := s.awaitClock(ctx); err != nil {
-		return err
-	}
-	var announced uint64
-	err := s.meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-		announced = c.Version + 1
+	err := s.announce(ctx, func(c *catalog.Catalog) {
 		for _, survivor := range survivors {
 			for _, revived := range found.revivals(survivor) {
 				c.BeginMending(revived.Span, found.wholeIn(survivor))
 			}
 		}
-		return nil
 	})
-	if err == nil {
-		_, err = s.meta.CatalogAt(ctx, announced)
-	}
 	if err != nil {
 		return fmt.Errorf("noting that roll-ups must be mended: %w", err)
 	}
-	return s.spreadView(ctx)
+	return nil
 }

@@ -84,6 +84,8 @@ type survey struct {
 type question struct {
 	Claim claim
 	Lost  []topology.NodeID
+	// Formers is the asker's Catalog.FormerIDs, since a survivor's own may be older.
+	Formers []catalog.TableID
 }
 
 func (s service) list(ctx context.Context, q question) (holdings, error) {
@@ -120,6 +122,7 @@ func (s service) list(ctx context.Context, q question) (holdings, error) {
 		c := Copy{Range: r.Range, Node: held.Node, LastTerm: r.LastTerm, LastIndex: r.LastIndex, Complete: r.Complete && !holed, OutOfDate: r.Lost, Broken: r.Broken, Diverged: len(r.Diverged) > 0}
 		c.Holed, c.Bereft, c.Halted, c.Remnant = holed, holed && r.Data.(*storage.Range).OldHistory().Bereft(), r.Halted, i >= len(status.Ranges)
 		c.Absorbs, c.Frozen, c.Thawing = r.Absorbs, r.MergeLocked, r.Unlocking
+		c.Formers = heldAmong(q.Formers, r.Data)
 		if data, ok := r.Data.(statemachine.Revivable); ok {
 			c.LacksSince = data.LacksSince()
 		}
@@ -289,11 +292,12 @@ func (s service) ask(ctx context.Context, node meta.Node, named []topology.NodeI
 	if node.State == meta.Removed {
 		return holdings{}, nil
 	}
-	held, err := transport.CallValue[holdings](ctx, s.transport, node.ID, kindSurvey, question{s.claim, named})
+	q := question{s.claim, named, s.meta.Catalog().FormerIDs()}
+	held, err := transport.CallValue[holdings](ctx, s.transport, node.ID, kindSurvey, q)
 	lost := slices.Contains(named, node.ID)
 	// One that has just started is dialed again only after a pause.
 	for tries := 0; !lost && errors.Is(err, transport.ErrNotSent) && tries < 2 && wait.Sleep(ctx, transport.MaxRedialPause); tries++ {
-		held, err = transport.CallValue[holdings](ctx, s.transport, node.ID, kindSurvey, question{s.claim, named})
+		held, err = transport.CallValue[holdings](ctx, s.transport, node.ID, kindSurvey, q)
 	}
 	switch {
 	case lost && err == nil:

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/control/meta"
 	"shoal/internal/control/upkeep"
 	"shoal/internal/replication/replica"
@@ -13,14 +14,25 @@ import (
 	"shoal/internal/storage"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
+
+// versionLeap is the least by which release 0.5.0 raised the catalog's version when the meta range may have lost a history.
+const versionLeap = 1 << 20
+
+// Cluster is a part of backend.Admin.
+type Cluster interface {
+	Nodes(context.Context) ([]backend.NodeStatus, error)
+	Ranges(context.Context) ([]backend.RangeStatus, error)
+}
 
 // Dropped deletes tables that the led ranges hold, once the catalog has lacked them for longer than any snapshot lasts.
 type Dropped struct {
-	Node   topology.NodeID
-	Host   *replica.Host
-	Router *router.Router
-	Meta   *meta.Client
+	Node    topology.NodeID
+	Host    *replica.Host
+	Router  *router.Router
+	Meta    *meta.Client
+	Cluster Cluster
 	// Kept returns for how long the node keeps snapshots readable.
 	Kept func() time.Duration
 
@@ -34,7 +46,7 @@ func (d *Dropped) Job() upkeep.Job {
 }
 
 // due returns one of some stored tables that has been dropped for longer than a period, if any has.
-func (d *Dropped) due(current *catalog.Catalog, stored []catalog.TableID, now time.Time, period time.Duration) (_ catalog.TableID, found bool) {
+func (d *Dropped) due(ctx context.Context, current *catalog.Catalog, stored []catalog.TableID, now time.Time, period time.Duration) (_ catalog.TableID, found bool) {
 	missedAt := map[catalog.TableID]time.Time{}
 	for _, id := range stored {
 		if current.Dropped(id) {
@@ -43,6 +55,9 @@ func (d *Dropped) due(current *catalog.Catalog, stored []catalog.TableID, now ti
 			}
 		}
 	}
+	if len(missedAt) > 0 && d.mayHaveOtherHistory(ctx, current) {
+		clear(missedAt)
+	}
 	d.missedAt = missedAt
 	for _, id := range slices.Sorted(maps.Keys(missedAt)) {
 		if now.Sub(missedAt[id]) > period {
@@ -50,6 +65,20 @@ func (d *Dropped) due(current *catalog.Catalog, stored []catalog.TableID, now ti
 		}
 	}
 	return 0, false
+}
+
+// mayHaveOtherHistory reports whether a table that seems dropped may be of a history that an operator can still choose. Below cluster
+// version 6, release 0.5.0 skipped the ids of such a history and could not record them. No upgrade is finalized while one is left.
+func (d *Dropped) mayHaveOtherHistory(ctx context.Context, current *catalog.Catalog) bool {
+	if current.ClusterVersion >= version.V7 || current.Version < versionLeap {
+		return false
+	}
+	nodes, err := d.Cluster.Nodes(ctx)
+	if err != nil || slices.ContainsFunc(nodes, func(node backend.NodeStatus) bool { return !node.IsUp() && node.State != backend.NodeRemoved }) {
+		return true
+	}
+	ranges, err := d.Cluster.Ranges(ctx)
+	return err != nil || slices.ContainsFunc(ranges, func(r backend.RangeStatus) bool { return len(r.Diverged) > 0 })
 }
 
 func (d *Dropped) run(ctx context.Context, ranges []replica.RangeStatus) error {
@@ -61,7 +90,7 @@ func (d *Dropped) run(ctx context.Context, ranges []replica.RangeStatus) error {
 			stored = append(stored, data.Tables()...)
 		}
 	}
-	if id, found := d.due(current, stored, time.Now(), kept+replica.DefaultSettings().KeepStamps); found {
+	if id, found := d.due(ctx, current, stored, time.Now(), kept+replica.DefaultSettings().KeepStamps); found {
 		return d.Router.DropTable(ctx, id)
 	}
 	return nil

@@ -23,7 +23,7 @@ func (n *Node) registerJobs() *upkeep.Runner {
 		IsElected: n.leadsMeta, Freed: n.expirer.Freed, Memory: &memory.Owner{Budget: n.config.memory},
 	}
 	deleted := &sweep.Deleted{Node: n.ID(), Host: n.host, Router: n.router, CPU: n.config.scheduler, Kept: n.keptSnapshots}
-	dropped := &sweep.Dropped{Node: n.ID(), Host: n.host, Router: n.router, Meta: n.meta, Kept: n.keptSnapshots}
+	dropped := &sweep.Dropped{Node: n.ID(), Host: n.host, Router: n.router, Meta: n.meta, Cluster: n.balancer, Kept: n.keptSnapshots}
 	holds := &leases.Holds{Node: n.ID(), Meta: n.meta, Oldest: func() (backend.Snapshot, time.Duration) {
 		held := n.engine.OldestSnapshot(time.Now())
 		return held.Snapshot, held.Age

@@ -25,6 +25,7 @@ type Rewrite struct {
 func (e *editor) rewrite(table *catalog.Table) *Rewrite {
 	if e.Rewrite == nil {
 		e.Rewrite = &Rewrite{Table: table.Name, Using: map[int]*pg.Node{}}
+		e.catalog.NoteFormer(table)
 		e.catalog.Empty(table)
 		table.Rules.ForeignKeys = slices.Clone(table.Rules.ForeignKeys)
 		for i := range table.Rules.ForeignKeys {

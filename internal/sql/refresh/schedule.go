@@ -36,8 +36,18 @@ type Schedule struct {
 type turn struct {
 	every time.Duration
 	stop  context.CancelFunc
+	// unfilled ends a pause after a good refresh.
+	unfilled chan struct{}
 	// dueAt is the uptime at which the refresh that follows the last good one was to begin.
 	dueAt atomic.Int64
+}
+
+// hurry is for a view whose rows a recovery has put in doubt.
+func (t *turn) hurry() {
+	select {
+	case t.unfilled <- struct{}{}:
+	default:
+	}
 }
 
 // Lag returns by how much the most overdue of this node's views is behind.
@@ -59,12 +69,14 @@ func (s *Schedule) Run(ctx context.Context) error {
 		next := make(map[catalog.TableID]*turn, len(views))
 		for _, view := range views {
 			if t := turns[view.ID]; t != nil && t.every == view.Refresh.Every {
-				next[view.ID] = t
+				if next[view.ID] = t; !view.Refresh.Filled {
+					t.hurry()
+				}
 				delete(turns, view.ID)
 				continue
 			}
 			own, stop := context.WithCancel(ctx)
-			t := &turn{every: view.Refresh.Every, stop: stop}
+			t := &turn{every: view.Refresh.Every, stop: stop, unfilled: make(chan struct{})}
 			next[view.ID] = t
 			all.Go(func() { s.repeat(own, t, view) })
 		}
@@ -88,11 +100,12 @@ func (s *Schedule) repeat(ctx context.Context, t *turn, view *catalog.View) {
 		err := v.refresh(backend.Afresh(task), false)
 		task.Pause()
 		pause := t.every
+		var unfilled <-chan struct{}
 		switch s.Refreshes.Add(1); {
 		case ctx.Err() != nil:
 			return
 		case err == nil:
-			failing = false
+			failing, unfilled = false, t.unfilled
 			t.dueAt.Store(int64(began + t.every))
 		case isOvertaken(err), errors.Is(err, ErrDropped):
 			pause = min(pause, Period)
@@ -104,8 +117,11 @@ func (s *Schedule) repeat(ctx context.Context, t *turn, view *catalog.View) {
 		}
 		// A view that takes longer than its period still leaves the cluster some rest.
 		took := wait.Uptime() - began
-		if !wait.Sleep(ctx, max(pause-took, min(took/4, Period))) {
+		select {
+		case <-ctx.Done():
 			return
+		case <-unfilled:
+		case <-time.After(max(pause-took, min(took/4, Period))):
 		}
 	}
 }

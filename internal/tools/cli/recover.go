@@ -137,6 +137,9 @@ func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
 		fmt.Fprintf(out, "  Any that range %d has missed of %s from before %s are lost, as its node has freed their readings. Unless an upgrade is yet to be finalized, queries of those are then refused until you run this once more.\n",
 			lost.Range, lost.Rollup, time.UnixMicro(lost.Before).UTC().Format(time.RFC3339))
 	}
+	for _, kept := range plan.Kept {
+		fmt.Fprintf(out, "The %s. Copy back those of these keys that it lacks, and then drop that table.\n", kept)
+	}
 	for _, gap := range plan.Gaps {
 		fmt.Fprintf(out, "A recovery may have lost some of %s. They are read as they are from now on.\n", gap)
 	}

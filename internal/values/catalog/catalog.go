@@ -133,6 +133,8 @@ type Table struct {
 	Readers      Readers       `json:",omitempty"`
 	Feed         Feed          `json:",omitzero"`
 	Rules        Rules         `json:",omitzero"`
+	// Formers has the newest, oldest first. It needs cluster version 8, and is replaced, not changed.
+	Formers []Former `json:",omitempty"`
 	// IsEntries marks the table of an index's entries, which bears the name of the index's table. No stored table has it.
 	IsEntries bool `json:"-"`
 }

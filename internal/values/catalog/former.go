@@ -1,0 +1,74 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"shoal/internal/values/version"
+)
+
+// maxFormers is far more rewrites of one table than a replica misses before it is replaced.
+const maxFormers = 32
+
+// Former is how a table's rows were stored before an ALTER TABLE stored them again under a new id.
+// A replica that has missed that has them only so.
+type Former struct {
+	ID         TableID
+	Kind       TableKind
+	Columns    []Column
+	PrimaryKey []int
+}
+
+// NoteFormer comes before a table's rows are stored again.
+func (c *Catalog) NoteFormer(table *Table) {
+	if c.ClusterVersion < version.V8 || table.ID >= FirstPrivateID {
+		return
+	}
+	former := Former{ID: table.ID, Kind: table.Kind, PrimaryKey: slices.Clone(table.PrimaryKey)}
+	for i, column := range table.Columns {
+		column.NotNull, column.Default, column.Sequence = slices.Contains(table.PrimaryKey, i), "", nil
+		former.Columns = append(former.Columns, column)
+	}
+	all := append(slices.Clone(table.Formers), former)
+	table.Formers = all[max(0, len(all)-maxFormers):]
+}
+
+// FormerIDs lists the ids of all tables' Formers.
+func (c *Catalog) FormerIDs() (ids []TableID) {
+	for _, table := range c.Tables {
+		for _, former := range table.Formers {
+			ids = append(ids, former.ID)
+		}
+	}
+	return ids
+}
+
+// KeepFormer makes what is stored under the id of a Former a table of its own, unless it is one already.
+// It returns the names of the table that was rewritten and of that one, which are empty if there is no such Former.
+func (c *Catalog) KeepFormer(id TableID) (rewritten, kept string) {
+	for _, table := range c.Tables {
+		i := slices.IndexFunc(table.Formers, func(former Former) bool { return former.ID == id })
+		if i < 0 {
+			continue
+		}
+		if existing := c.TableByID(id); existing != nil {
+			return table.Name, existing.Name
+		}
+		former, name := table.Formers[i], c.nameForFormer(table.Name)
+		c.Tables[name] = &Table{ID: id, Name: name, Kind: former.Kind, Columns: former.Columns, PrimaryKey: former.PrimaryKey}
+		return table.Name, name
+	}
+	return "", ""
+}
+
+func (c *Catalog) nameForFormer(table string) string {
+	// longestStem leaves room for the ending in an identifier.
+	const longestStem = 42
+	stem := strings.ToValidUTF8(table[:min(len(table), longestStem)], "") + "_before_recovery"
+	name := stem
+	for n := 2; c.Tables[name] != nil || c.Views[name] != nil || c.SequenceOwner(name) != nil || c.IndexOwner(name) != nil; n++ {
+		name = fmt.Sprint(stem, n)
+	}
+	return name
+}
