@@ -202,7 +202,7 @@ func TestAMergedAwayReplicaStaysWhileItsLeftNeighbourHoldsASplit(t *testing.T) {
 		return to != 1 && m.rangeID != right
 	}
 	c.mustChange(devices, Merge{})
-	c.mustWrite(devices, testKey(6))
+	c.mustCommit(devices, testKey(6))
 	cut := c.newCut(testKey(5))
 	c.mustChange(devices, Split{Cuts: []Cut{cut}})
 	piece := c.replica(1, cut.ID).state.desc

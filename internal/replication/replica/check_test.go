@@ -61,6 +61,20 @@ func (c *cluster) mustWrite(id topology.RangeID, key keys.Key) *writeResult {
 	return w
 }
 
+// mustCommit is mustWrite where no follower may hear of the commit, so that the write is never answered. It is checked as if it had been.
+func (c *cluster) mustCommit(id topology.RangeID, key keys.Key) {
+	c.t.Helper()
+	leader := c.awaitLeader(id)
+	w, r := c.propose(leader, id, key), c.replica(leader, id)
+	c.await("a write's commit", 2*time.Second, func() bool { return len(r.answers.held) > 0 })
+	outcome, answered := r.answers.held[0].outcomes[0], *w
+	answered.over, answered.applied, answered.Stamp = true, outcome.result != nil, outcome.stamp
+	if !answered.applied {
+		c.t.Fatalf("range %d did not apply the write\n%s", id, c)
+	}
+	c.history.writes[slices.Index(c.history.writes, w)] = &answered
+}
+
 // tryRead reads the whole of a node's replica of a key, if it can at once.
 func (c *cluster) tryRead(node topology.NodeID, key keys.Key, at topology.Stamp) (*Local, Readability) {
 	local := c.node(node).host.Lookup(key)

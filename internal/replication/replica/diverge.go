@@ -31,7 +31,7 @@ func (r *replica) contradicts(index, term uint64) bool {
 // replica that has the other one may return long after that entry has left the log.
 func (s *state) noteLeap(index, term uint64) {
 	if term >= s.term+termLeap/2 {
-		s.leaps = s.leaps.with(splitEntry{s.desc.ID, index, term})
+		s.leaps = s.leaps.withUpTo(maxLeaps, splitEntry{s.desc.ID, index, term})
 	}
 }
 

@@ -81,7 +81,7 @@ func TestALeaderLearnsOfACommitFromAVoterThatAsksForHistory(t *testing.T) {
 	c.lose = func(_, to topology.NodeID, m message) bool {
 		return m.kind == kindHistory || to == 2 && m.kind == kindRaft && m.raft.GetCommit() > last
 	}
-	c.mustWrite(devices, testKey(1))
+	c.mustCommit(devices, testKey(1))
 	c.run(2 * reviewInterval)
 	clear(c.cut)
 	c.await("the snapshot", 2*time.Second, func() bool { return c.replica(3, devices).state.index > last })

@@ -7,8 +7,8 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// maxLineage bounds the splits that a range remembers.
-const maxLineage = 32
+// maxLineage bounds the splits that a range remembers, and maxLeaps the leaps. One vouch makes a leap in each range, and merges gather them all.
+const maxLineage, maxLeaps = 32, 4096
 
 // lineage lists the newest splits that led to a range, oldest first. It is never
 // changed in place.
@@ -25,14 +25,16 @@ type splitEntry struct {
 	index, term uint64
 }
 
-func (l lineage) with(more ...splitEntry) lineage {
+func (l lineage) with(more ...splitEntry) lineage { return l.withUpTo(maxLineage, more...) }
+
+func (l lineage) withUpTo(most int, more ...splitEntry) lineage {
 	all := slices.Clone(l)
 	for _, entry := range more {
 		if !slices.Contains(all, entry) {
 			all = append(all, entry)
 		}
 	}
-	return all[max(0, len(all)-maxLineage):]
+	return all[max(0, len(all)-most):]
 }
 
 func (l lineage) append(dst []byte) []byte {

@@ -98,7 +98,7 @@ func TestAMarkThatNeverCountedMovesNoWrite(t *testing.T) {
 	c.await("a new leader", 5*time.Second, func() bool { return c.leader(devices) > 1 })
 	second := c.leader(devices)
 	c.run(time.Second)
-	c.mustWriteUnheard(second)
+	c.mustCommitUnheard(second)
 	c.isolate(second)
 	c.cut[[2]topology.NodeID{1, 5 - second}], c.cut[[2]topology.NodeID{5 - second, 1}] = false, false
 	c.await("a third leader", 5*time.Second, func() bool { return c.leader(devices) == 5-second })
@@ -107,10 +107,10 @@ func TestAMarkThatNeverCountedMovesNoWrite(t *testing.T) {
 	c.check()
 }
 
-// mustWriteUnheard has a leader apply a write, of whose commit no follower hears.
-func (c *cluster) mustWriteUnheard(leader topology.NodeID) {
+// mustCommitUnheard has a leader apply a write, of whose commit no follower hears.
+func (c *cluster) mustCommitUnheard(leader topology.NodeID) {
 	c.lose = func(from, _ topology.NodeID, m message) bool { return from == leader && len(m.raft.GetEntries()) == 0 }
-	c.mustWrite(devices, testKey(1))
+	c.mustCommit(devices, testKey(1))
 	c.lose = nil
 }
 

@@ -109,7 +109,7 @@ const (
 	kindMergeReport
 	// kindAskLogEnd asks a voter where its log ends. number is the asker's run.
 	kindAskLogEnd
-	// kindLogEnd answers with the last entry's index and term, or with zeros if the sender cannot be elected.
+	// kindLogEnd answers with the last entry's index and term, or with zeros if the sender cannot be elected. flag says that it has given that replica up.
 	kindLogEnd
 	// kindDiverged says that the sender has stopped, since it holds committed entries that the range has lost.
 	kindDiverged

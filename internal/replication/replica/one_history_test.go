@@ -105,7 +105,10 @@ func TestARollbackMakesNoSecondMajorityBesideOneThatHasMoved(t *testing.T) {
 
 // Node 1 is up, and has no replica any more. The range's new voters are all silent.
 func TestARemovedVoterClearsNoSuspect(t *testing.T) {
-	c := newCluster(t, 1, 6, 3)
+	inBothVersions(t, 1, 6, 3, (*cluster).rollBackBesideARemovedVoter)
+}
+
+func (c *cluster) rollBackBesideARemovedVoter() {
 	c.crash(3)
 	old := c.image(2)
 	c.moveAway(devices)
@@ -113,17 +116,34 @@ func TestARemovedVoterClearsNoSuspect(t *testing.T) {
 	c.mustWrite(devices, testKey(1))
 	c.run(time.Second)
 	c.crashAll()
-	c.restore(2, old, false)
 	// Node 1 no longer knows how far node 2 had synced.
 	c.start(1)
-	c.run(time.Millisecond)
+	c.run(time.Second)
 	c.node(1).host.liveness.peer(2).seen = syncPoint{}
+	c.restore(2, old, false)
 	c.start(3)
-	c.mustStayLeaderless(time.Minute)
+	if c.mustStayLeaderless(time.Minute); len(slices.Compact(c.node(2).verdicts)) > 1 {
+		c.t.Fatal("the rollback was exposed, so no voter was suspect")
+	}
 	for _, id := range []topology.NodeID{4, 5, 6} {
 		c.start(id)
 	}
 	c.check()
+}
+
+// Node 3 knows only voters of which one has since been removed.
+func TestARebootedVoterThatMissedAMoveCatchesUp(t *testing.T) {
+	inBothVersions(t, 1, 4, 3, func(c *cluster) {
+		c.crash(3)
+		c.mustChange(devices, Move{From: 1, To: 4})
+		c.mustWrite(devices, testKey(1))
+		c.run(time.Second)
+		c.start(3)
+		c.run(5 * time.Second)
+		c.kill(2)
+		c.run(5 * time.Second)
+		c.mustWrite(devices, testKey(2))
+	})
 }
 
 // Node 3 is the leader that node 2 helped to depose, before that was rolled back.

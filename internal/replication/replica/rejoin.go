@@ -24,10 +24,13 @@ func (l *rangeLog) end() logEnd { return logEnd{l.termAt(l.lastIndex()), l.lastI
 
 // rejoin stands in for the rule of suspects until a range has lives, as beside nodes of release 0.5.0.
 // After a reboot, the replica hears where the other voters' logs end. It helps nobody to lead or commit until enough have answered, and
-// then nobody with a shorter log to lead. That is weaker than the rule, since a voter that has been removed answers with an empty log.
+// then nobody with a shorter log to lead. A voter that has been removed shows only that the range has gone on elsewhere, so its answer
+// lets the replica follow a leader, and never elect one.
 type rejoin struct {
-	ends  map[topology.NodeID]logEnd
-	askAt time.Duration
+	ends map[topology.NodeID]logEnd
+	// removed lists the voters that have answered that they are none.
+	removed []topology.NodeID
+	askAt   time.Duration
 }
 
 // beginRejoin does not wait for the excused.
@@ -69,12 +72,13 @@ func (r *replica) awaits(m *member) bool {
 }
 
 // heardEnough reports whether some voter that has answered knows of all that this replica has helped to decide.
-func (r *replica) heardEnough() bool {
+// The answers of some nodes do not count.
+func (r *replica) heardEnough(without ...topology.NodeID) bool {
 	return r.state.members.quorum(func(m *member) standing {
 		switch {
 		case m.ID == r.self:
 			return suspect
-		case r.awaits(m):
+		case r.awaits(m) || slices.Contains(without, m.Node):
 			return absent
 		}
 		return trusted
@@ -93,7 +97,7 @@ func (r *replica) longestHeard() (longest logEnd) {
 
 // maySupport reports whether the replica may help to elect a candidate, which may be itself.
 func (r *replica) maySupport(candidate logEnd) bool {
-	return r.rejoin == nil || r.heardEnough() && !candidate.before(r.longestHeard())
+	return r.rejoin == nil || r.heardEnough(r.rejoin.removed...) && !candidate.before(r.longestHeard())
 }
 
 // rejoinAdmits reports whether a message may reach Raft.
@@ -142,6 +146,7 @@ func (r *replica) tickRejoin() {
 // answerLogEnd names no entry unless the replica here could be elected.
 func (h *Host) answerLogEnd(m *message) {
 	answer := m.reply(kindLogEnd)
+	answer.flag = h.disk.logs[m.rangeID].bars(m.to)
 	if r := h.replicas[m.rangeID]; r != nil && r.self == m.to && r.usable() {
 		if r.role().Votes() {
 			end := r.log.end()
@@ -166,6 +171,9 @@ func (r *replica) handleLogEnd(m *message) {
 	}
 	_, repeated := j.ends[m.node]
 	j.ends[m.node] = logEnd{m.term, m.index}
+	if j.removed = slices.DeleteFunc(j.removed, func(node topology.NodeID) bool { return node == m.node }); m.flag {
+		j.removed = append(j.removed, m.node)
+	}
 	if !repeated && r.leader == 0 && r.heardEnough() {
 		// A leader whose appends were dropped sends them again.
 		r.election.awaitLeader()

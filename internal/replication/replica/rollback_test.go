@@ -336,13 +336,6 @@ func TestAReplicaWhoseCommittedEntriesWereLostStopsAndKeepsThem(t *testing.T) {
 	}
 }
 
-// letCommitBeLogged waits until the holders of a write know for good that it is committed. Before finalizing, its answer has waited for that.
-func (c *cluster) letCommitBeLogged() {
-	if !c.unfinalized {
-		c.run(commitLoggedWithin + 3*tickInterval)
-	}
-}
-
 func TestAReplicaKeepsTheLastWriteOfARangeThatWentOnWithoutIt(t *testing.T) {
 	for _, unfinalized := range []bool{true, false} {
 		for _, leaderBefore := range []topology.NodeID{1, 2} {
@@ -355,9 +348,7 @@ func TestAReplicaKeepsTheLastWriteOfARangeThatWentOnWithoutIt(t *testing.T) {
 			c.crash(3)
 			old := c.image(2)
 			lost := c.mustWrite(devices, testKey(1))
-			if c.letCommitBeLogged(); unfinalized {
-				c.run(4 * tickInterval)
-			}
+			c.run(4 * tickInterval)
 			c.crashAll()
 			c.restore(2, old, false)
 			c.start(3)
@@ -373,17 +364,17 @@ func TestAReplicaKeepsTheLastWriteOfARangeThatWentOnWithoutIt(t *testing.T) {
 	}
 }
 
-func TestBeforeFinalizingAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWithout(t *testing.T) {
+func TestAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWithout(t *testing.T) {
 	// The holder is node 1. Node 3 is down, or is only too slow to get the write.
 	for _, leader := range []topology.NodeID{1, 2} {
-		for _, down := range []bool{true, false} {
-			c := foundCluster(t, 1, 3, 3, true)
+		for _, each := range []struct{ down, unfinalized bool }{{true, true}, {false, true}, {true, false}, {false, false}} {
+			c := foundCluster(t, 1, 3, 3, each.unfinalized)
 			if c.leader(devices) != leader {
 				c.mustChange(devices, TransferLeader{leader})
 			}
 			c.settle()
 			c.run(time.Second)
-			if down {
+			if each.down {
 				c.crash(3)
 			}
 			c.lose = func(_, to topology.NodeID, m message) bool { return to == 3 && m.kind == kindRaft }
@@ -408,8 +399,11 @@ func TestBeforeFinalizingAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWit
 	}
 }
 
-func TestBeforeFinalizingAWriteThatIsNotSecureHasAnUnknownOutcome(t *testing.T) {
-	c := foundCluster(t, 1, 3, 3, true)
+func TestAWriteThatIsNotSecureHasAnUnknownOutcome(t *testing.T) {
+	inBothVersions(t, 1, 3, 3, (*cluster).writeInsecurely)
+}
+
+func (c *cluster) writeInsecurely() {
 	c.settle()
 	c.lose = func(_, _ topology.NodeID, m message) bool { return m.kind == kindLogCommit }
 	// Three holders need no second round.
@@ -419,7 +413,7 @@ func TestBeforeFinalizingAWriteThatIsNotSecureHasAnUnknownOutcome(t *testing.T) 
 	w := c.propose(leader, devices, testKey(1))
 	c.run(proposalTimeout + time.Second)
 	if !sqlstate.Is(w.err, sqlstate.OutcomeUnknown) {
-		t.Fatalf("the write got %v", w.err)
+		c.t.Fatalf("the write got %v", w.err)
 	}
 	c.lose = nil
 	c.mustWrite(devices, testKey(1))
@@ -436,7 +430,6 @@ func TestAHolderThatReturnsTooLateForTheLogStillKeepsItsWrites(t *testing.T) {
 			c.await("a leader", 5*time.Second, func() bool { return c.leader(devices) != 0 })
 			old := c.image(2)
 			lost := c.mustWrite(devices, testKey(1))
-			c.letCommitBeLogged()
 			c.crashAll()
 			c.restore(2, old, false)
 			c.start(3)
@@ -474,7 +467,6 @@ func TestAHolderKeepsItsWritesThoughItsRangeWasMergedAway(t *testing.T) {
 		c.await("a leader", 5*time.Second, func() bool { return c.leader(right) != 0 })
 		old := c.image(2)
 		lost := c.mustWrite(right, testKey(6))
-		c.letCommitBeLogged()
 		c.crashAll()
 		c.restore(2, old, false)
 		c.start(3)
@@ -496,6 +488,57 @@ func TestAHolderKeepsItsWritesThoughItsRangeWasMergedAway(t *testing.T) {
 	}
 }
 
+func TestAHolderKeepsItsWritesThroughManyMergesAndASplit(t *testing.T) {
+	for _, each := range []struct {
+		ranges int
+		splits bool
+	}{{2 * maxLineage, false}, {1, true}} {
+		c := newCluster(t, 1, 4, 3)
+		ids := []topology.RangeID{devices}
+		for n := range each.ranges {
+			ids = append(ids, c.split(ids[n], testKey(5+n)))
+		}
+		c.settle()
+		c.run(time.Second)
+		c.crash(3)
+		c.await("a leader", 5*time.Second, func() bool { return c.leader(ids[1]) != 0 })
+		old := c.image(2)
+		lost := c.mustWrite(ids[1], testKey(5))
+		c.crashAll()
+		c.restore(2, old, false)
+		c.start(3)
+		c.start(4)
+		c.vouch(2, 3)
+		c.run(10 * time.Second)
+		for _, id := range ids {
+			c.mustChange(id, Move{From: 1, To: 4})
+		}
+		for range each.ranges {
+			c.run(time.Second)
+			c.mustChange(devices, Merge{})
+		}
+		if each.splits {
+			// The holder has no other replica that would hear from the left piece.
+			c.start(1)
+			c.isolate(1)
+			c.run(time.Second)
+			c.replica(1, devices).discard(mergedAway)
+			c.split(devices, testKey(4))
+			c.run(time.Second)
+			c.crash(1)
+			clear(c.cut)
+		}
+		c.start(1)
+		for range 2 {
+			c.run(20 * time.Second)
+			c.spreadDirectory()
+		}
+		if r := c.replica(1, ids[1]); r == nil || !r.diverged || !slices.Contains(r.data.(*testRange).records, lost.record) {
+			t.Errorf("%+v: the only holder has not stopped with an acknowledged write", each)
+		}
+	}
+}
+
 func TestANodeWithALostHistoryKeepsItsOtherReplicas(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
 	right := c.split(devices, testKey(5))
@@ -506,7 +549,6 @@ func TestANodeWithALostHistoryKeepsItsOtherReplicas(t *testing.T) {
 	c.await("a leader", 5*time.Second, func() bool { return c.leader(right) != 0 })
 	old := c.image(2)
 	lost := c.mustWrite(right, testKey(6))
-	c.letCommitBeLogged()
 	c.crashAll()
 	c.restore(2, old, false)
 	c.start(3)

@@ -10,8 +10,7 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// This is only for a range that has no lives yet, and so may have voters of release 0.5.0.
-// A committed entry may be on a bare majority. If one of those machines is then rolled back, such a range can go on
+// A committed entry may be on a bare majority. If one of those machines is then rolled back and vouched for, the range goes on
 // without the entry, and its other holder must not take it for one that was never acknowledged. So a write is answered
 // only once its entry is secure, in either of two ways:
 //
@@ -62,7 +61,7 @@ func (s *securer) release() {
 	for len(s.held) > 0 {
 		e := s.held[0]
 		switch {
-		case r.state.members.hasLives() || r.isOnlyVoter() || s.isSpread(e.index):
+		case r.isOnlyVoter() || s.isSpread(e.index):
 			s.hasty = false
 		case r.state.members.majority(func(m *member) bool { return s.logged[m.ID] >= e.index }):
 			s.hasty = true

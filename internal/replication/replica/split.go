@@ -51,7 +51,7 @@ func (c Split) plan(h *Host, r *replica) (plan, *Refusal) {
 	return plan{command: split}, r.refuseWhileChanging()
 }
 
-// pieces returns the states after a split. Each inherits closed, last, oldest and uncertain.
+// pieces returns the states after a split. Each inherits closed, last, oldest, uncertain and leaps.
 func (s *state) pieces(c *command) []state {
 	pieces := slices.Repeat([]state{*s}, len(c.cuts)+1)
 	descent := s.lineage.with(splitEntry{s.desc.ID, s.index, s.term})
@@ -64,7 +64,7 @@ func (s *state) pieces(c *command) []state {
 		}
 		if i > 0 {
 			desc.ID, desc.Span.Start, desc.ManualStart = c.cuts[i-1].ID, c.cuts[i-1].Key, c.manual
-			piece.index, piece.term, piece.opened, piece.leaps = initialIndex, initialTerm, 0, nil
+			piece.index, piece.term, piece.opened = initialIndex, initialTerm, 0
 		}
 	}
 	return pieces

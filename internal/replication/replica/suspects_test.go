@@ -283,7 +283,7 @@ func TestARemovedVoterCountsForNothingInANewEpoch(t *testing.T) {
 
 func TestAVoterWhoseStoreIsEmptyHelpsToEndAWait(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
-	c.mustWriteUnheard(1)
+	c.mustCommitUnheard(1)
 	r := c.replica(1, devices)
 	r.log.trim(r.log.lastIndex())
 	r.host.disk.logs[devices].needed = logPlace{}
