@@ -73,9 +73,9 @@ func (s *servers) PickLeader(r *Request, key keys.Key, _ directory.Entry) Choice
 
 func (s *servers) order(key keys.Key) []topology.NodeID { return s.routes.of(s.routes.Servers, key) }
 
-// pick passes over a server whose link is not open yet, or that another has lately outrun.
+// pick passes over a server whose link is not open yet, that another has lately outrun, or that has lately been unable to reach a range.
 func (s *servers) pick(r *Request, key keys.Key, light bool) Choice {
-	var quick, far, doubtful, full topology.NodeID
+	var quick, far, doubtful, shunned, full topology.NodeID
 	var quickCost time.Duration
 	considered := 0
 	for _, server := range s.order(key) {
@@ -90,6 +90,8 @@ func (s *servers) pick(r *Request, key keys.Key, light bool) Choice {
 		case r.Tried.has(server, key):
 		case light && s.Peers.Full(server, r.Now, false):
 			full = server
+		case seen.Shunned(r.Now):
+			shunned = cmp.Or(shunned, server)
 		case seen.Avoided(r.Now) || seen.Heard == 0:
 			doubtful = cmp.Or(doubtful, server)
 		case !light && s.farCost(r, server) > 0:
@@ -104,12 +106,13 @@ func (s *servers) pick(r *Request, key keys.Key, light bool) Choice {
 	if r.MostHedges = min(r.MostHedges, max(considered-1, 1)); quick != 0 {
 		full = 0
 	}
-	return Choice{Node: cmp.Or(quick, far, doubtful), Full: full, Forward: true}
+	return Choice{Node: cmp.Or(quick, far, doubtful, shunned), Full: full, Forward: true}
 }
 
 func (s *servers) Refused(r *Request, node topology.NodeID, _ keys.Key, reason *sqlstate.Error, _ protocol.Absence) {
 	if reason != nil && reason.Code == sqlstate.Unavailable {
 		s.Range(nil).absentees.note(node, protocol.Stranded, nil, r.Now)
+		s.Peers.Shun(node, r.Now)
 	}
 }
 

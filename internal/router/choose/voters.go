@@ -40,13 +40,15 @@ func (d *direct) PickLeader(r *Request, key keys.Key, entry directory.Entry) Cho
 	return Choice{}
 }
 
-// Detours goes through a member whose leader is silent to this node, but not twice in a row.
+// Detours goes through a member whose leader is silent to this node, but not twice in a row. A member
+// takes no detour with another node's command, so none makes a loop.
 func (d *direct) Detours(r *Request, node topology.NodeID, hints []protocol.Hint) bool {
 	if node == r.detour {
 		r.detour = 0
-	} else if !r.Forwarded && node != d.Node && slices.ContainsFunc(hints, func(h protocol.Hint) bool {
+	} else if node != d.Node && slices.ContainsFunc(hints, func(h protocol.Hint) bool {
 		_, member := h.Described.ReplicaOn(node)
-		return member && h.Leader != 0 && d.Peers.Of(h.Leader).SilentFor(r.Now, deadline.ForwardLimit)
+		_, alsoMember := h.Described.ReplicaOn(d.Node)
+		return member && (!r.Forwarded || !alsoMember) && h.Leader != 0 && d.Peers.Of(h.Leader).SilentFor(r.Now, deadline.ForwardLimit)
 	}) {
 		r.detour = node
 	}
@@ -74,7 +76,13 @@ func (d *direct) Watch(r *Request, key keys.Key, waited time.Duration) bool {
 			}
 		}
 	}
-	return !hasMajority(entry.Range, func(node topology.NodeID) bool { return !d.Peers.Of(node).SilentFor(r.Now, deadline.ElectionTime) })
+	return d.MostVotersSilent(key, r.Now, deadline.ElectionTime)
+}
+
+// MostVotersSilent reports whether those of a key's range that have left probes unanswered for so long leave it no majority.
+func (v *View) MostVotersSilent(key keys.Key, now, length time.Duration) bool {
+	entry, found := v.Directory.Lookup(key)
+	return found && !hasMajority(entry.Range, func(node topology.NodeID) bool { return !v.Peers.Of(node).SilentFor(now, length) })
 }
 
 func (d *direct) Refused(r *Request, node topology.NodeID, key keys.Key, _ *sqlstate.Error, absent protocol.Absence) {

@@ -28,7 +28,7 @@ const (
 	LongWork = backend.LongWork
 	// ElectionTime is how long a range may take to find a new leader.
 	ElectionTime = 200 * time.Millisecond
-	// ForwardLimit is how long a node goes without any answer before it hands another's request back.
+	// ForwardLimit is how long a node goes without any answer, or any from most voters, before it hands another's request back.
 	ForwardLimit = 2 * ElectionTime
 	// MaxPause is the longest between two rounds of requests, and the longest that a replica holds a light read.
 	MaxPause = 250 * time.Millisecond

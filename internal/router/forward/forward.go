@@ -123,7 +123,8 @@ func (f *Forwarder) Write(ctx context.Context, request *protocol.WriteRequest, e
 	defer ticket.Leave(0)
 	j := gather.Write{
 		Commands: encodedCommand{request, encoded}, Floor: request.Floor, Urgent: request.Urgent, Interim: request.Interim,
-		Large: request.Large, Bulk: request.Bulk, KeepsPlace: request.KeepsPlace, Hold: request.Hold, Whole: true, Forwarded: true, Patient: request.Patient,
+		Large: request.Large, Bulk: request.Bulk, KeepsPlace: request.KeepsPlace, Hold: request.Hold, Patient: request.Patient,
+		Whole: true, Forwarded: true, Generation: request.Generation,
 	}
 	err := f.Asker.Write(ctx, &j, request.Span)
 	reply := protocol.WriteReply{Outcome: protocol.WriteRefused, Doubtful: j.Doubtful}

@@ -32,7 +32,11 @@ func (e *fetch) unserved() *sqlstate.Error {
 
 // cutOff reports whether the request is another node's, which should now try elsewhere.
 func (e *fetch) cutOff(now time.Duration) bool {
-	return e.request.Forwarded && now-max(e.troubleSince, e.answeredAt) >= deadline.ForwardLimit && e.callFor(e.trouble.Start) == nil
+	if !e.request.Forwarded || now-e.troubleSince < deadline.ForwardLimit || e.callFor(e.trouble.Start) != nil {
+		return false
+	}
+	// The refusals of its own copy, or of a voter that leads nothing, do not show that it can reach the range.
+	return now-e.answeredAt >= deadline.ForwardLimit || e.view.MostVotersSilent(e.trouble.Start, now, deadline.ForwardLimit)
 }
 
 // judgeTrouble keeps outage up to date. What was found stands only for the description that it was found for.
@@ -53,6 +57,7 @@ func (e *fetch) judgeTrouble(now time.Duration) {
 func (e *fetch) noteRefusal(node topology.NodeID, key keys.Key, reason *sqlstate.Error, absent protocol.Absence) *sqlstate.Error {
 	if reason != nil && reason.Code == protocol.ErrCutOff.Code {
 		e.request.CutOff = true
+		e.view.Peers.Shun(node, e.now())
 		return nil
 	}
 	e.request.Now = e.now()

@@ -66,8 +66,9 @@ type Write struct {
 	Hold time.Duration
 	// Patient is as in protocol.WriteRequest.
 	Patient bool
-	// Forwarded means that the write is another node's.
-	Forwarded bool
+	// Forwarded means that the write is another node's, which took its keys to lie in one range of Generation.
+	Forwarded  bool
+	Generation uint64
 
 	// Highest is the highest stamp of the commands that were applied.
 	Highest topology.Stamp
@@ -134,7 +135,11 @@ func (j *Write) ask(_ context.Context, unasked tiling.SpanSet, now time.Duration
 			within, entry := j.view.Locate(j.at(now), span)
 			j.runErrands()
 			if j.Whole && within.Span != span {
-				return ErrSeveralRanges
+				if within.Generation >= j.Generation {
+					return ErrSeveralRanges
+				}
+				// The cut that this node knows is older than the sender's range. The leader's answer says which still holds.
+				within = protocol.Piece{Span: span, Generation: j.Generation}
 			}
 			choice := j.chooser.PickLeader(&j.request, span.Start, entry)
 			j.runErrands()
@@ -190,7 +195,7 @@ func (j *Write) excuseHold(now time.Duration) {
 	}
 	j.runErrands()
 	switch {
-	case silent || j.reason != nil:
+	case silent || j.reason != nil || j.request.CutOff:
 		// It has been waiting in vain.
 		j.deadline.NoteWait(j.excused)
 		j.excusedUntil, j.excused = 0, 0

@@ -25,6 +25,8 @@ const (
 	// as much. The time for that doubles while it keeps happening.
 	avoidedFactor              = 16
 	minAvoidance, maxAvoidance = 40 * time.Millisecond, 2 * time.Second
+	// shunFor is long beside the wait of the requests that find a server cut off, so that few do.
+	shunFor = 5 * time.Second
 	// delayHalfLife fades what is known of a node, so that a slow one is tried again.
 	delayHalfLife = 500 * time.Millisecond
 
@@ -70,6 +72,7 @@ type Peer struct {
 	probedSince, probedAt time.Duration
 	// The node is avoided for avoidance, until avoidedUntil.
 	avoidance, avoidedUntil time.Duration
+	shunnedUntil            time.Duration
 	window                  window
 }
 
@@ -117,6 +120,9 @@ func (p Peer) FarCost() time.Duration { return avoidedFactor * p.farness }
 
 // Avoided reports whether the node has lately lacked data, or been outrun.
 func (p Peer) Avoided(now time.Duration) bool { return now < p.avoidedUntil }
+
+// Shunned reports whether the node has lately handed a request back, since it could not reach the range.
+func (p Peer) Shunned(now time.Duration) bool { return now < p.shunnedUntil }
 
 // Down reports whether the node is suspected or has owed a reply for long, or, for a wary caller, has long been quiet.
 func (p Peer) Down(now time.Duration, wary bool) bool {
@@ -196,6 +202,13 @@ func (t *Table) Avoid(node topology.NodeID, now time.Duration) {
 	}
 	seen.avoidance = min(max(2*seen.avoidance, minAvoidance), maxAvoidance)
 	seen.avoidedUntil = now + seen.avoidance
+}
+
+// Shun has other servers asked before a node for a while.
+func (t *Table) Shun(node topology.NodeID, now time.Duration) {
+	seen := t.lock(node)
+	defer t.mutex.Unlock()
+	seen.shunnedUntil = now + shunFor
 }
 
 // Heard records a sign of life.
