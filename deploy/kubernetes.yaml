@@ -1,4 +1,4 @@
-# Three nodes, and the job that founds their cluster. docs/operate/deploy.md says how to make the image and the two secrets.
+# Three nodes. kubernetes-found.yaml founds their cluster, and docs/operate/deploy.md says how to make the image and the secrets.
 apiVersion: v1
 kind: Service
 metadata:
@@ -37,8 +37,10 @@ metadata:
 spec:
   serviceName: shoal-nodes
   replicas: 3
-  # The first pod cannot become ready alone. Updates still take one pod at a time.
+  # The first pod cannot become ready alone.
   podManagementPolicy: Parallel
+  # A rolling update ignores the budget, and would replace a sound pod beside one that is down. kubernetes-update does not.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app.kubernetes.io/name: shoal}
   template:
@@ -93,8 +95,9 @@ spec:
             httpGet: {scheme: HTTPS, port: 7401, path: /health}
             timeoutSeconds: 10
             failureThreshold: 12
+          # This one probe rules both the budget and the Service.
           readinessProbe:
-            httpGet: {scheme: HTTPS, port: 7401, path: /ready}
+            httpGet: {scheme: HTTPS, port: 7401, path: /available}
             timeoutSeconds: 5
             periodSeconds: 5
           # See docs/operate/sizing.md. The node's memory budget follows the limit.
@@ -124,46 +127,3 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: {storage: 1Gi}
----
-# It fails until all three pods are waiting, and changes nothing if one of them is in a cluster.
-apiVersion: batch/v1
-kind: Job
-metadata:
-  name: shoal-found
-spec:
-  backoffLimit: 100
-  # A job's image cannot be changed, so it must be gone by the next upgrade.
-  ttlSecondsAfterFinished: 60
-  template:
-    spec:
-      restartPolicy: OnFailure
-      enableServiceLinks: false
-      automountServiceAccountToken: false
-      securityContext:
-        runAsNonRoot: true
-        runAsUser: 7400
-        runAsGroup: 7400
-        fsGroup: 7400
-        seccompProfile: {type: RuntimeDefault}
-      containers:
-        - name: found
-          image: shoal
-          env:
-            - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
-          args:
-            - found
-            - --keys=/keys
-            - --peer=shoal-0.shoal-nodes.$(NAMESPACE).svc:7402
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
-          volumeMounts:
-            - {name: keys, mountPath: /keys, readOnly: true}
-      volumes:
-        - name: keys
-          projected:
-            defaultMode: 0440
-            sources:
-              - secret: {name: shoal-keys}
-              - secret: {name: shoal-admin}

@@ -4,7 +4,10 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/meta"
@@ -19,6 +22,9 @@ import (
 
 // versionLeap is the least by which release 0.5.0 raised the catalog's version when the meta range may have lost a history.
 const versionLeap = 1 << 20
+
+// maxFreedAtOnce lets the commands of several tables share their syncs.
+const maxFreedAtOnce = 16
 
 // Cluster is a part of backend.Admin.
 type Cluster interface {
@@ -45,8 +51,8 @@ func (d *Dropped) Job() upkeep.Job {
 	return upkeep.Job{Round: upkeep.OverReplicas(d.Host, d.run), Every: upkeep.Period, Failure: "freeing dropped tables is put off"}
 }
 
-// due returns one of some stored tables that has been dropped for longer than a period, if any has.
-func (d *Dropped) due(ctx context.Context, current *catalog.Catalog, stored []catalog.TableID, now time.Time, period time.Duration) (_ catalog.TableID, found bool) {
+// due returns those of some stored tables that have been dropped for longer than a period.
+func (d *Dropped) due(ctx context.Context, current *catalog.Catalog, stored []catalog.TableID, now time.Time, period time.Duration) []catalog.TableID {
 	missedAt := map[catalog.TableID]time.Time{}
 	for _, id := range stored {
 		if current.Dropped(id) {
@@ -59,12 +65,7 @@ func (d *Dropped) due(ctx context.Context, current *catalog.Catalog, stored []ca
 		clear(missedAt)
 	}
 	d.missedAt = missedAt
-	for _, id := range slices.Sorted(maps.Keys(missedAt)) {
-		if now.Sub(missedAt[id]) > period {
-			return id, true
-		}
-	}
-	return 0, false
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(missedAt)), func(id catalog.TableID) bool { return now.Sub(missedAt[id]) <= period })
 }
 
 // mayHaveOtherHistory reports whether a table that seems dropped may be of a history that an operator can still choose. Below cluster
@@ -90,8 +91,19 @@ func (d *Dropped) run(ctx context.Context, ranges []replica.RangeStatus) error {
 			stored = append(stored, data.Tables()...)
 		}
 	}
-	if id, found := d.due(ctx, current, stored, time.Now(), kept+replica.DefaultSettings().KeepStamps); found {
-		return d.Router.DropTable(ctx, id)
+	var freeing errgroup.Group
+	freeing.SetLimit(maxFreedAtOnce)
+	var failed atomic.Bool
+	for _, id := range d.due(ctx, current, stored, time.Now(), kept+replica.DefaultSettings().KeepStamps) {
+		freeing.Go(func() error {
+			// Each goes to every range, so all would fail alike. A recovery may also have brought one back meanwhile.
+			if failed.Load() || !d.Meta.Catalog().Dropped(id) {
+				return nil
+			}
+			err := d.Router.DropTable(ctx, id)
+			failed.CompareAndSwap(false, err != nil)
+			return err
+		})
 	}
-	return nil
+	return freeing.Wait()
 }

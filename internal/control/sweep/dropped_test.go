@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,10 +44,18 @@ func TestNoTableIsFreedWhileAnUpgradedClusterMayHaveAnotherHistory(t *testing.T)
 	} {
 		d, freed := &Dropped{Cluster: each.cluster}, false
 		for hour := range int64(2) {
-			_, freed = d.due(t.Context(), each.current, []catalog.TableID{5}, time.Unix(3600*hour, 0), time.Minute)
+			freed = len(d.due(t.Context(), each.current, []catalog.TableID{5}, time.Unix(3600*hour, 0), time.Minute)) > 0
 		}
 		if freed != each.freed {
 			t.Errorf("if %s, the table is freed: %t", name, freed)
 		}
+	}
+}
+
+func TestOneRoundFreesAllTablesThatAreDue(t *testing.T) {
+	d, current := new(Dropped), &catalog.Catalog{ClusterVersion: version.V8, NextTableID: 100, Tables: map[string]*catalog.Table{"kept": {ID: 6}}}
+	d.due(t.Context(), current, []catalog.TableID{5, 6, 7, 8}, time.Unix(0, 0), time.Minute)
+	if due := d.due(t.Context(), current, []catalog.TableID{5, 6, 7, 8, 9}, time.Unix(61, 0), time.Minute); !slices.Equal(due, []catalog.TableID{5, 7, 8}) {
+		t.Errorf("it frees %v", due)
 	}
 }

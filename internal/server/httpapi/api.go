@@ -65,7 +65,8 @@ type Config struct {
 	// Closed, if set, returns why the node serves no client yet, or nil. Its metrics are served in any case.
 	Closed func() error
 	// Ready returns why the node is not doing its whole share, or nil, and Serving why clients would do better elsewhere.
-	Ready, Serving func(ctx context.Context) error
+	// Available stands for both where there is only one probe.
+	Ready, Serving, Available func(ctx context.Context) error
 	// DescribeWait, if set, returns backend.DescribeWait of the cluster's nodes.
 	DescribeWait func() string
 	Log          *slog.Logger
@@ -98,6 +99,7 @@ func NewServer(config Config) *Server {
 	mux.HandleFunc("GET /ping", servePing)
 	mux.HandleFunc("GET /health", serveHealth)
 	mux.HandleFunc("GET /ready", a.serveCheck("ready", a.Ready))
+	mux.HandleFunc("GET /available", a.serveCheck("available", a.Available))
 	mux.HandleFunc("GET /serving", a.serveCheck("serving", a.Serving))
 	mux.Handle("POST /refused", a.require(catalog.IngestRole, a.serveRefused))
 	mux.Handle("GET /destination", a.require(catalog.IngestRole, a.serveDestination))

@@ -17,11 +17,11 @@ func serveHealth(w http.ResponseWriter, _ *http.Request) {
 }
 
 // AnswerProbe serves one request to a node that has no Server yet, and returns once it has closed the connection.
-// Only /health, /ready and /serving are answered, so that other clients go on to another node.
+// Only /health and the other probes are answered, so that other clients go on to another node.
 func AnswerProbe(connection net.Conn) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /health", serveHealth)
-	for _, pattern := range []string{"GET /ready", "GET /serving"} {
+	for _, pattern := range []string{"GET /ready", "GET /serving", "GET /available"} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, _ *http.Request) {
 			writeError(w, http.StatusServiceUnavailable, "this node is starting, or waits to join a cluster; a new cluster needs `shoal found`")
 		})

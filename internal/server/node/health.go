@@ -62,6 +62,26 @@ func (n *Node) Serving(ctx context.Context) error {
 	return err
 }
 
+// Available is for a probe that rules both restarts and clients. It is Ready, unless two voters of a range of this node are down.
+// Their own probes then hold up any further restart, and this node must keep its clients, since no other may be ready either.
+func (n *Node) Available(ctx context.Context) error {
+	status, err := n.host.Status(ctx)
+	if err != nil {
+		return err
+	}
+	down := map[topology.NodeID]bool{}
+	for _, node := range n.nodes() {
+		down[node.ID] = node.Silent && node.State != backend.NodeRemoved
+	}
+	hasLostTwo := func(r replica.RangeStatus) bool {
+		return len(slices.DeleteFunc(votersOf(r.Range), func(id topology.NodeID) bool { return !down[id] })) >= 2
+	}
+	if slices.ContainsFunc(status.Ranges, hasLostTwo) {
+		return n.Serving(ctx)
+	}
+	return n.Ready(ctx)
+}
+
 func (n *Node) checkReady(ctx context.Context) error {
 	if err := errors.Join(n.Err(), n.checkCertificate()); err != nil {
 		return err

@@ -333,7 +333,8 @@ func (n *Node) startServers(role *roleKeeper) error {
 
 	n.httpServer = httpapi.NewServer(httpapi.Config{
 		Cluster: n.identity.Cluster, Node: n.ID(), Reader: n.router, Saver: &ingest.Saver{Writer: n.router, Record: n.recordNow, TableWait: n.config.TableWait}, Schema: timelySchema{n.meta, n.router, n.sign}, Monitor: n.monitor, Log: n.log, Audit: &n.audit,
-		CPU: n.config.scheduler, Memory: n.config.memory, Spools: n.spools(), AwaitTurn: n.router.AwaitTurn, Closed: n.migration.Pending, Ready: n.Ready, Serving: n.Serving, DescribeWait: n.describeWait, Around: ports.around,
+		CPU: n.config.scheduler, Memory: n.config.memory, Spools: n.spools(), AwaitTurn: n.router.AwaitTurn, Closed: n.migration.Pending,
+		Ready: n.Ready, Serving: n.Serving, Available: n.Available, DescribeWait: n.describeWait, Around: ports.around,
 		Console: &console.Console{Node: n.ID(), Engine: n.engine, Admin: ownAdmin{n.balancer, n}, Observer: n.balancer, Schema: n.meta},
 	})
 	var listener net.Listener = cpu.Listener{Acceptor: ports.http}
