@@ -7,6 +7,7 @@ import (
 	"shoal/internal/control/recovery"
 	"shoal/internal/tests/tier"
 	"shoal/internal/tools/client"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
 
@@ -53,4 +54,20 @@ func TestAnIndexThatHasLostEntriesIsNotTrustedUntilItIsBuiltAgain(t *testing.T) 
 	expect(duplicate, "23505")
 	expect(child, "")
 	c.expectCount(2, "parts WHERE id = 7", 1)
+}
+
+func TestADuplicateThatARecoveryHasLeftCanBeDeletedThoughRowsReferToIt(t *testing.T) {
+	c := start(t, 1)
+	c.run(0, "CREATE TABLE IF NOT EXISTS tools (id int PRIMARY KEY, number int UNIQUE)")
+	c.run(0, "CREATE TABLE IF NOT EXISTS checks (id int PRIMARY KEY, number int REFERENCES tools (number) ON DELETE CASCADE)")
+	c.run(0, "INSERT INTO tools VALUES (1, 7), (2, 8) ON CONFLICT DO NOTHING")
+	c.run(0, "INSERT INTO checks VALUES (1, 7), (2, 8) ON CONFLICT DO NOTHING")
+	// With its entries gone, the index lets a duplicate in.
+	c.editCatalog(0, func(edited *catalog.Catalog) { edited.EmptyIndexes(edited.Tables["tools"]) })
+	c.run(0, "INSERT INTO tools VALUES (3, 7) ON CONFLICT (id) DO NOTHING")
+	c.editCatalog(0, func(edited *catalog.Catalog) { edited.LoseIndexes() })
+	c.run(0, "DELETE FROM tools WHERE id IN (1, 2)")
+	c.run(0, "REINDEX DATABASE shoal")
+	c.expectCount(0, "checks", 1)
+	c.expectCount(0, "checks JOIN tools USING (number) WHERE tools.id = 3", 1)
 }

@@ -67,10 +67,13 @@ func (l link) actedOn(changes []Change) map[string]Change {
 	return lost
 }
 
-// searched returns the child's columns in which equal values are stored alike. A bpchar with no length may have any padding.
-func (l link) searched() []int {
-	return slices.DeleteFunc(slices.Clone(l.Columns), func(at int) bool {
-		c := &l.child.Columns[at]
+// searched returns the child's columns in which equal values are stored alike.
+func (l link) searched() []int { return storedAlike(l.child, l.Columns) }
+
+// storedAlike leaves out a bpchar with no length, which may have any padding.
+func storedAlike(table *catalog.Table, columns []int) []int {
+	return slices.DeleteFunc(slices.Clone(columns), func(at int) bool {
+		c := &table.Columns[at]
 		return c.Type == types.Bpchar && len(c.Modifiers) == 0
 	})
 }
@@ -90,11 +93,13 @@ func (l link) asChild(parent []types.Value) []types.Value {
 
 // eachChild visits the rows that refer to the old keys of some of a parent's changes.
 func (k *Keeper) eachChild(l link, lost map[string]Change, visit func(child []types.Value, parent Change) error) error {
+	if l.index.Lost && len(lost) > 0 {
+		if err := k.spareDuplicated(l, lost); err != nil {
+			return err
+		}
+	}
 	if len(lost) == 0 {
 		return nil
-	}
-	if l.index.Lost {
-		return errLost(l.parent)
 	}
 	q, err := k.planned(planKey{table: l.child, job: "children", rule: l.Name}, func() (plan.Node, error) { return bind.Among(l.child, l.searched(), 0), nil })
 	if err != nil {
