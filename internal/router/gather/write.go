@@ -12,6 +12,7 @@ import (
 	"shoal/internal/clock"
 	"shoal/internal/router/choose"
 	"shoal/internal/router/deadline"
+	"shoal/internal/router/directory"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
 	"shoal/internal/storage/command"
@@ -132,14 +133,10 @@ func (j *Write) ask(_ context.Context, unasked tiling.SpanSet, now time.Duration
 			if span.Empty() {
 				break
 			}
-			within, entry := j.view.Locate(j.at(now), span)
-			j.runErrands()
+			j.at(now)
+			within, entry := j.locate(span)
 			if j.Whole && within.Span != span {
-				if within.Generation >= j.Generation {
-					return ErrSeveralRanges
-				}
-				// The cut that this node knows is older than the sender's range. The leader's answer says which still holds.
-				within = protocol.Piece{Span: span, Generation: j.Generation}
+				return ErrSeveralRanges
 			}
 			choice := j.chooser.PickLeader(&j.request, span.Start, entry)
 			j.runErrands()
@@ -158,6 +155,16 @@ func (j *Write) ask(_ context.Context, unasked tiling.SpanSet, now time.Duration
 		j.excuseHold(now)
 	}
 	return nil
+}
+
+// locate returns the leading part of span that seems to lie in one range. A cut that is older than the
+// sender's range may be gone, so another node's command goes whole to a leader, whose answer settles that.
+func (j *Write) locate(span keys.Span) (protocol.Piece, directory.Entry) {
+	within, entry := j.view.Locate(&j.request, span)
+	if j.runErrands(); within.Span != span && within.Generation < j.Generation {
+		within.Span = span
+	}
+	return within, entry
 }
 
 // waitsItsTurn reports whether a large write is not to begin a round at a range that turns such writes away.
@@ -314,8 +321,7 @@ func turnsAway(reply *protocol.WriteReply) bool {
 // reachesPast reports whether hints show that span was cut by a split. Its leader
 // then most likely leads the pieces, and is worth asking again at once.
 func (j *Write) reachesPast(hints []protocol.Hint, span keys.Span) bool {
-	within, _ := j.view.Locate(&j.request, span)
-	j.runErrands()
+	within, _ := j.locate(span)
 	return within.Span != span && slices.ContainsFunc(hints, func(h protocol.Hint) bool { return h.Described.Span.Contains(span.Start) })
 }
 
