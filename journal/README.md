@@ -41,6 +41,7 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 - [Disks that forget: one epoch for the whole node](old-disks.md)
 - [No second history: suspects and quorums](suspects.md)
 - [Lives, the keepers and three remedies](lives.md)
+- [A silent voter stays until it is replaced](no-demotion.md)
 - [Catching up: a voter that lacks history commits nothing](catching-up.md)
 - [The peer transport](transport.md)
 - [Two thousand nodes that start at once](joining.md)

@@ -30,6 +30,18 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 
 ## Replication and recovery
 
+- [Demotion cost what it was meant to save](demotion-cost-what-it-was-meant-to-save.md)
+- [Reboots waited for a removed node](reboots-waited-for-a-removed-node.md)
+- [A trusted anchor did nothing before ranges had lives](a-trusted-anchor-did-nothing-before-ranges-had-lives.md)
+- [A recovery lost the old rows of a rewritten table](a-recovery-lost-the-old-rows-of-a-rewritten-table.md)
+- [A false vouch lost writes in silence](a-false-vouch-lost-writes-in-silence.md)
+- [Before ranges had lives, a removed voter cleared a suspect](a-removed-voter-cleared-a-suspect.md)
+- [An upgrade with two histories stopped the cluster, or freed one's tables](an-upgrade-with-two-histories-stopped-or-freed-one.md)
+- [A recovery left a refreshed view short](a-recovery-left-a-refreshed-view-short.md)
+- [A duplicate that a recovery had left could not be deleted](a-duplicate-of-a-recovery-could-not-be-deleted.md)
+- [Servers refused a range that had its majority](servers-refused-a-range-that-had-its-majority.md)
+- [Kubernetes took the last majority, or every pod from the Service](kubernetes-took-the-last-majority.md)
+- [Dropped tables were freed at one in five seconds](dropped-tables-were-freed-one-at-a-time.md)
 
 ## Backups and buckets
 

@@ -127,6 +127,46 @@ func TestAFalseVouchStopsTheHolderOfTheLostWritesUntilAHistoryIsChosen(t *testin
 	c.Finalize(0)
 }
 
+func TestEitherOfTwoCatalogsCanBeChosen(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	for table, choice := range map[string]struct {
+		slot int
+		lost []int
+	}{"earlier": {0, []int{1, 2}}, "later": {2, []int{0}}} {
+		t.Run(table, func(t *testing.T) {
+			c := start(t, 3)
+			create := func(slot int, name string) {
+				c.run(slot, "CREATE TABLE IF NOT EXISTS "+name+" (name text PRIMARY KEY)")
+				c.run(slot, fmt.Sprintf("INSERT INTO %s VALUES ('%[1]s') ON CONFLICT DO NOTHING", name))
+			}
+			rollBackAfter(c.Cluster, func() []int {
+				create(0, "earlier")
+				return nil
+			})
+			c.Vouch(1, 2)
+			create(2, "later")
+			c.Restart(0)
+			network := operatorsNetwork(t, c.Cluster)
+			c.Eventually(func(ctx context.Context) error {
+				copies, err := recovery.CopiesAt(ctx, network, c.Node(0).Addresses().Peer)
+				if !slices.ContainsFunc(copies, func(c recovery.Copy) bool { return c.Range.ID == topology.MetaRange && c.Diverged }) {
+					err = errors.Join(err, errors.New("the holder has not stopped"))
+				}
+				return err
+			})
+			var lost []topology.NodeID
+			for _, slot := range choice.lost {
+				lost = append(lost, c.Node(slot).ID())
+			}
+			c.Kill(choice.lost...)
+			c.recover(choice.slot, lost...)
+			c.Await(choice.slot, table, "SELECT string_agg(name, ',') FROM "+table)
+			c.Await(choice.slot, "1", "SELECT count(*) FROM pg_class WHERE relname IN ('earlier', 'later')")
+		})
+	}
+}
+
 func TestAfterAFalseVouchANodeStopsIfAnotherHasItsID(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()

@@ -1,0 +1,15 @@
+# A recovery lost the old rows of a rewritten table
+
+**Found by** a model that tested 0.6.0 (B804).
+
+**How it showed.** A survivor had missed an `ALTER COLUMN TYPE`. All of that table's rows in its range were gone after `shoal recover`, which spoke only of the newest writes.
+
+**Cause.** A rewrite stores the rows under a new id. The survivor had them under the old one, and freed them as a dropped table's.
+
+**Fix.** From cluster version 8 a table remembers its former definitions. A recovery makes a table of each former id that a survivor holds, before it revives the range, and names both tables and the keys.
+
+Converting the rows unasked was not built. It needs each `USING` with its session, and every later change, and a new key can move rows to other ranges or clash there.
+
+**Test.** `recovery`: `TestRowsThatASurvivorHasOnlyFromBeforeARewriteAreKept`.
+
+**Cost.** A rewrite adds its table's columns to the catalog, up to 32 times. A survivor that has the rewrite, and has yet to free the old rows, gets a needless table. Rewrites from before finalizing are not known.
