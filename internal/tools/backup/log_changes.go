@@ -40,6 +40,8 @@ func (w *logWriter) readChanges(ctx context.Context, holder *pgx.Conn, m *Manife
 
 // sweepChanges reads all tables and ranges side by side, in pages of bounded size.
 func (w *logWriter) sweepChanges(ctx context.Context, m *Manifest, positions map[catalog.TableID]string) error {
+	// The link's node has just answered, and no other can then hold the follower up by pausing.
+	w.streams.moveTo(w.link.Nth)
 	var mu sync.Mutex
 	var ended []catalog.TableID
 	reading, ctx := errgroup.WithContext(ctx)

@@ -36,6 +36,7 @@ type logWriter struct {
 	base    *Manifest
 	saved   func(moment time.Time)
 	sampler *sampler
+	link    client.Link
 	// streams read the changes. unreadable has the tables that the next moment must copy, as theirs are too large.
 	streams    streams
 	unreadable map[catalog.TableID]bool
@@ -63,17 +64,16 @@ func (w *logWriter) run(until context.Context) (err error) {
 	if err := w.resume(ctx); err != nil {
 		return err
 	}
-	link := client.Link{Target: w.Target}
-	defer link.Close()
-	// They all start at the link's node, so that no other holds them up by pausing.
-	w.streams, w.unreadable = newStreamsAt(w.Target, max(w.Streams, logStreams), 0), map[catalog.TableID]bool{}
+	w.link = client.Link{Target: w.Target}
+	defer w.link.Close()
+	w.streams, w.unreadable = newStreams(w.Target, max(w.Streams, logStreams)), map[catalog.TableID]bool{}
 	defer w.streams.close()
 	for {
-		if err := w.catchUp(ctx, &link); err != nil {
+		if err := w.catchUp(ctx); err != nil {
 			return cmp.Or(err, w.save(ctx))
 		}
 		began, isLast := time.Now(), until.Err() != nil
-		err := w.step(ctx, &link)
+		err := w.step(ctx)
 		took := time.Since(began)
 		if err != nil || isLast {
 			return cmp.Or(err, w.save(ctx))
@@ -103,7 +103,7 @@ func (w *logWriter) resume(ctx context.Context) error {
 }
 
 // catchUp saves a backlog in strides, for as long as sampled moments are within reach of changes alone.
-func (w *logWriter) catchUp(ctx context.Context, link *client.Link) error {
+func (w *logWriter) catchUp(ctx context.Context) error {
 	for {
 		next := w.sampler.withinBacklog(w.last, stride)
 		if next == nil || next.Moment.Version < version.V8 {
@@ -118,7 +118,7 @@ func (w *logWriter) catchUp(ctx context.Context, link *client.Link) error {
 		} else if w.assignCopies(next, positions) != nil {
 			return nil
 		}
-		if err := link.Retry(ctx, func(connection *pgx.Conn) error { return w.leaveMark(ctx, connection, next) }); err != nil {
+		if err := w.link.Retry(ctx, func(connection *pgx.Conn) error { return w.leaveMark(ctx, connection, next) }); err != nil {
 			return err
 		}
 		if err := cmp.Or(w.add(next, 0), w.save(ctx)); err != nil {
@@ -148,10 +148,10 @@ func unlogged(m *Manifest) (names []string) {
 }
 
 // step adds a moment, and those that were sampled before it. Only if it needs copies does it take the locks that those do, and then another snapshot.
-func (w *logWriter) step(ctx context.Context, link *client.Link) error {
+func (w *logWriter) step(ctx context.Context) error {
 	var next *Manifest
 	var uncovered []client.Definition
-	err := link.Retry(ctx, func(connection *pgx.Conn) (err error) {
+	err := w.link.Retry(ctx, func(connection *pgx.Conn) (err error) {
 		if next, uncovered, err = w.read(ctx, connection, false); err == nil {
 			_, err = connection.Exec(ctx, "ROLLBACK")
 		}
@@ -167,11 +167,11 @@ func (w *logWriter) step(ctx context.Context, link *client.Link) error {
 	} else if uncovered == nil {
 		return w.add(next, 0)
 	}
-	return w.stepWithCopies(ctx, link, next, uncovered)
+	return w.stepWithCopies(ctx, next, uncovered)
 }
 
 // stepWithCopies is given a moment that could not be reached, and the tables that it would have had to copy.
-func (w *logWriter) stepWithCopies(ctx context.Context, link *client.Link, next *Manifest, uncovered []client.Definition) error {
+func (w *logWriter) stepWithCopies(ctx context.Context, next *Manifest, uncovered []client.Definition) error {
 	if err := w.save(ctx); err != nil {
 		return err
 	}
@@ -196,7 +196,7 @@ func (w *logWriter) stepWithCopies(ctx context.Context, link *client.Link, next 
 		err = objects.Sync(w.store, partsDir, segmentsDir)
 	}
 	if err == nil {
-		err = link.Retry(ctx, func(connection *pgx.Conn) error { return w.leaveMark(ctx, connection, next) })
+		err = w.link.Retry(ctx, func(connection *pgx.Conn) error { return w.leaveMark(ctx, connection, next) })
 	}
 	if err != nil {
 		return err

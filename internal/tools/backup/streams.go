@@ -11,15 +11,24 @@ import (
 // streams is some connections, to different nodes, that stay open between jobs. Making one takes longer than copying a small file.
 type streams chan *client.Link
 
-func newStreams(target client.Target, count int) streams { return newStreamsAt(target, count, 1) }
-
-// newStreamsAt starts each so many nodes after the one before.
-func newStreamsAt(target client.Target, count, apart int) streams {
+func newStreams(target client.Target, count int) streams {
 	s := make(streams, max(1, count))
 	for nth := range cap(s) {
-		s <- &client.Link{Target: target, Nth: nth * apart}
+		s <- &client.Link{Target: target, Nth: nth}
 	}
 	return s
+}
+
+// moveTo has all of them, which must be free, go on at one node.
+func (s streams) moveTo(nth int) {
+	for range cap(s) {
+		link := <-s
+		if (link.Nth-nth)%len(link.Target) != 0 {
+			link.Close()
+			link.Nth = nth
+		}
+		s <- link
+	}
 }
 
 // run is client.Target.Retry on the next that is free.
