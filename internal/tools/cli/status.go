@@ -37,7 +37,8 @@ const (
 		FROM shoal.nodes WHERE problem LIKE 'waits for %' ORDER BY node_id`
 	followedQuery = `SELECT place, saved_until AS "saved until", greatest(extract(epoch FROM now() - saved_until), 0)::bigint AS "lag s",
 			CASE WHEN saved_until < now() - interval '10 s' THEN 'is behind, or has stopped' END AS problem FROM shoal.followed_backups ORDER BY place`
-	// Zones of one region are under 5 ms apart. A node of the release before lacks the problem of an archive.
+	archiveQuery = `SELECT place, problem FROM shoal.archives WHERE problem IS NOT NULL`
+	// Zones of one region are under 5 ms apart.
 	warningsQuery = `SELECT format('nodes are up to %s ms apart, and every statement waits for such round trips; keep a cluster in one region',
 				round(max(farthest_peer_ms))) AS warning
 			FROM shoal.nodes WHERE state = 'live' HAVING max(farthest_peer_ms) > 10
@@ -47,21 +48,22 @@ const (
 			WHERE keeper AND zones > 1 GROUP BY zone, total, zones HAVING 2 * count(*) > total
 		UNION ALL SELECT format('%s stay under %s only because another copy of this cluster may need them; if there is none, run SELECT shoal.claim_archive()',
 				pg_size_pretty(unclaimed_bytes), place)
-			FROM shoal.archives WHERE unclaimed_bytes > 0
-		UNION ALL SELECT problem FROM (SELECT to_jsonb(a) ->> 'problem' AS problem FROM shoal.archives a) known WHERE problem IS NOT NULL`
+			FROM shoal.archives WHERE unclaimed_bytes > 0`
 )
 
 // section is a table of the status, with its key in JSON.
 type section struct{ key, title, query string }
 
-// mayLack reports whether the status goes on without the section. That of backups needs a majority, and a node of this release.
-func (s section) mayLack(err error) bool { return s.query == followedQuery && client.Code(err) != "" }
+// mayLack reports whether the status goes on without the section. A node of the release before lacks these, and the first needs a majority.
+func (s section) mayLack(err error) bool {
+	return (s.query == followedQuery || s.query == archiveQuery) && client.Code(err) != ""
+}
 
 var statusSections = []section{
 	{"nodes", "Nodes", nodesQuery}, {"hottest_ranges", "Hottest ranges", hottestQuery}, {"missing_keepers", "Keepers that the clock lacks", clockQuery},
 	{"weak_ranges", "Ranges that lack replicas", weakQuery}, {"weak_segments", "History that lacks copies", segmentsQuery},
 	{"waiting_nodes", "Nodes that cannot prove their disks current", waitsQuery}, {"followed_backups", "Backups that follow", followedQuery},
-	{"warnings", "Warnings", warningsQuery},
+	{"archive_problems", "Problems with old history's archive", archiveQuery}, {"warnings", "Warnings", warningsQuery},
 }
 
 func newStatusCommand() *cobra.Command {
