@@ -66,3 +66,5 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A Kafka group lost records, or held them for ever](a-kafka-group-lost-or-held-records.md): O819, O804, O802, O803, O805, K845
 - [`shoal mqtt` forgot what earlier connections had shown](mqtt-forgot-across-connections.md): M803, M804, M807, M809, M805
 - [Full memory refused a whole backlog, or only a value's status](full-memory-refused-too-much-or-too-little.md): M808, M802, M806
+- [More of JSON was guessed at](json-was-guessed-at.md): K804, K806, P802, P803, N931, N934
+- [Two clusters shared one session of MQTT](two-clusters-shared-an-mqtt-session.md): N933

@@ -6,7 +6,7 @@
 
 **Cause.** A record got the first free microsecond of its millisecond, and the count was in the commit's metadata. That forgets after 250 milliseconds, and a tool's commit has none. The client overflows on a timestamp in a finer unit.
 
-**Fix.** The runs, the shifts and the metadata are deleted. A reading gets its record's timestamp, and its receipt makes a second record of that sensor and millisecond a `conflict`. Equal elements of an array are set aside as unequal ones were, and a message that repeats a line with no time is kept whole. A timestamp that is no whole millisecond, or is before 2001, is none.
+**Fix.** The runs, the shifts and the metadata are deleted. A reading gets its record's timestamp, and its receipt makes a second record of that sensor and millisecond a `conflict`. Equal elements of an array are set aside as unequal ones were, and a message that repeats a line with no time is kept whole. A timestamp that is no whole millisecond, or is before 2001, is none, and its readings with no time are in doubt. Refusing those was tried first: a topic of such records then looked like a wrong flag, and was never committed.
 
 | Option | Against it |
 | --- | --- |

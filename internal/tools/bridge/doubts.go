@@ -55,6 +55,8 @@ type doubt struct {
 	key, cause string
 }
 
+var doubtOfStamp = &doubt{doubtfulTime, "timestamp", "a reading has no time, and its record has no timestamp in milliseconds since 2001; mend the producer, or name the time's key with --key ts=KEY"}
+
 func (d *doubt) isOfName() bool { return d != nil && d.reason == doubtfulName }
 
 func newDoubt(reason doubtReason, key, format string, args ...any) *doubt {

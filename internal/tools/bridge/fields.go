@@ -33,7 +33,9 @@ func (f *JSONFormat) addFields(s *scope, text string, fields []member) {
 	ofTime, other := s.timeDoubt, s.doubt
 	if s.nanos == 0 && ofTime == nil {
 		f.lookForTime(fields)
-		ofTime = f.ifUntimed
+		if ofTime = f.ifUntimed; f.m.Unstamped {
+			ofTime = cmp.Or(ofTime, doubtOfStamp)
+		}
 	}
 	if len(s.labels) > 0 && !other.isOfName() {
 		other = cmp.Or(f.checkLabels(s, fields), other)
@@ -63,7 +65,7 @@ func (f *JSONFormat) addFields(s *scope, text string, fields []member) {
 		return
 	}
 	for i, names := 0, s.names; i < len(fields); i++ {
-		names[SensorName], fields[i].key = s.labelledName(fields[i].key), "value"
+		names[SensorName], fields[i].key = s.labelledName(fields[i].key, other), "value"
 		f.addLines(&names, s.quality, fields[i:i+1], receipt, reason, nanos)
 	}
 }

@@ -32,6 +32,9 @@ type JSONFormat struct {
 	// verdicts holds what some statuses have been found to mean.
 	verdicts map[string]verdict
 	lastKey  lineKey
+	numbered map[uint64]*numbered
+	// enclosing has the object that is being read at each depth, if that is one.
+	enclosing [MaxDepth + 1]enclosing
 	// members has room for those of the object that is being read at each depth.
 	members [MaxDepth + 1][]member
 	decoding
@@ -39,13 +42,14 @@ type JSONFormat struct {
 
 // NewJSONFormat returns one that remembers nothing yet.
 func NewJSONFormat(config *Settings) *JSONFormat {
-	return &JSONFormat{Settings: config, Memory: newMemory()}
+	return &JSONFormat{Settings: config, Memory: NewMemory()}
 }
 
 // decoding is the state of one message.
 type decoding struct {
-	m   *Message
-	out *Batch
+	m     *Message
+	out   *Batch
+	whole enclosing
 	// doubts has the first of each reason for which readings were set aside.
 	doubts [doubtReasons]*doubt
 	// mayBeTime is a key that is not known to give the time, and may. untimed counts the other readings that got the time of arrival.
@@ -141,8 +145,8 @@ func (f *JSONFormat) Decode(m *Message, out *Batch) {
 		return // That clears a retained message.
 	}
 	s := scope{Source: *m.Source}
-	if s.clock.last = cmp.Or(s.clock.last, m.Follows/1000); s.RecordKey != "" {
-		s.addLabel(recordKeyLabel, s.RecordKey)
+	if s.clock.last = cmp.Or(s.clock.last, m.Follows/1000); s.Tag.Value != "" {
+		s.addLabel(s.Tag.Key, s.Tag.Value)
 	}
 	text, isJSON := payload, json.Valid(payload)
 	if !isJSON {
@@ -196,9 +200,9 @@ func (f *JSONFormat) read(m *Message, out *Batch, whole gjson.Result, s *scope) 
 	if isSenML(whole) && f.wordOf("t").rank != flagRank {
 		walk = f.walkPack
 	}
-	f.decoding = decoding{m: m, out: out}
+	f.decoding = decoding{m: m, out: out, whole: enclosing{value: whole}}
 	if walk(whole, *s); f.mayBeTime != "" && f.untimed > 0 {
-		*out, f.decoding = before, decoding{m: m, out: out, ifUntimed: doubtOfUnknownTime(f.mayBeTime)}
+		*out, f.decoding = before, decoding{m: m, out: out, whole: f.whole, ifUntimed: doubtOfUnknownTime(f.mayBeTime)}
 		walk(whole, *s)
 	}
 	for _, d := range f.doubts {
@@ -214,8 +218,10 @@ func (f *JSONFormat) walk(value gjson.Result, s scope) {
 		err = fmt.Errorf("objects are nested over %d deep", MaxDepth)
 	case value.IsObject():
 		o := object{scope: s, text: value.Raw, members: f.members[s.depth][:0]}
+		f.enclosing[s.depth].value = value
 		f.parse(&o, value)
 		f.readObject(&o)
+		f.enclosing[s.depth] = enclosing{}
 	case value.IsArray():
 		f.walkArray(value, s)
 	case s.names[SensorName] == "" && s.Spare == "" && value.Type != gjson.Null:
@@ -269,7 +275,13 @@ func (f *JSONFormat) readObject(o *object) {
 	if o.mayHave(statusKey) {
 		f.readStatuses(o)
 	}
-	f.readLabels(o)
+	f.readHeaderStatuses(o)
+	if f.readLabels(o); !o.hasValue || o.names[SensorName] != "" {
+		f.readNumbered(o)
+	}
+	if o.mayHave(momentKey) {
+		f.readMoments(o)
+	}
 	o.members = keepOnly(o.members, func(m *member) bool { return m.role != ignoredKey })
 	if o.hasStatus {
 		o.keepLoneStatus()
@@ -298,7 +310,9 @@ func (f *JSONFormat) release(o *object) {
 func (f *JSONFormat) walkMember(o *object, m *member) {
 	inner := o.scope
 	if m.own != nil {
-		inner.quality, inner.doubt = m.own.quality, cmp.Or(inner.doubt, m.own.doubt)
+		if inner.quality, inner.doubt = m.own.quality, cmp.Or(inner.doubt, m.own.doubt); m.own.isCause && !inner.doubt.isOfName() {
+			inner.doubt = nil
+		}
 	}
 	switch inner.place = underKey; {
 	case m.value.Type != gjson.JSON:

@@ -18,7 +18,12 @@ const at, arrival = 1710324000, 1710331200
 // each sensor, its value, its seconds after at or "now", and the reason if it is rejected.
 func decoded(t *testing.T, keys Keys, topic string, payloads ...string) string {
 	t.Helper()
-	format, source, names := NewJSONFormat(&Settings{Table: "readings", Keys: keys}), new(Source), [4]string{}
+	return decodedBy(t, &Settings{Table: "readings", Keys: keys}, topic, payloads...)
+}
+
+func decodedBy(t *testing.T, settings *Settings, topic string, payloads ...string) string {
+	t.Helper()
+	format, source, names := NewJSONFormat(settings), new(Source), [4]string{}
 	copy(names[:], strings.SplitN(topic, "/", len(names)))
 	source.Give(names, [4]string{})
 	var out Batch
@@ -162,7 +167,7 @@ func TestABadStatusUnderAnyOfItsKeysIsNotSavedAsGood(t *testing.T) {
 		{`{"a": 0, "a_quality": 20, "b": 1, "ts": @}`, "a=0 status!; a_quality=20; b=1"},
 		{`{"a": 0, "opc_quality": 24, "ts": @}`, "opc_quality=24 status!; a=0 status!"},
 		{`{"a": 1, "quality": 192, "ts": @}`, `{"a": 0, "quality": 24, "ts": @1}`, "a=1; quality=192; quality=24 +1; a=0 +1 bad!; a.quality='24' +1"},
-		{`{"a": 1, "status": "Fault", "status_code": 500, "air_quality": "bad", "q": 20, "valid": false, "ts": @}`, "a=1; status='Fault'; status_code=500; air_quality='bad'; q=20; valid=0"},
+		{`{"a": 1, "status": "Fault", "status_code": 500, "air_quality": "bad", "q": 20, "ts": @}`, "a=1; status='Fault'; status_code=500; air_quality='bad'; q=20"},
 	}...)
 }
 
@@ -233,7 +238,8 @@ func TestAValueBesideAFailureIsNotGood(t *testing.T) {
 		{`{"value": 0, "ts": @, "error": {"code": 2}}`, "a.error.code=2 status!; a=0 status!"},
 		{`{"value": 1, "ts": @, "error": 0.25}`, `{"value": 2, "ts": @1, "error": null, "err": 0, "fault": ""}`, "a=1; a.error=0.25; a=2 +1; a.err=0 +1; a.fault='' +1"},
 	}...)
-	expectDecoded(t, Keys{}, "p/l/d", []string{`{"rpm": 0, "error": true, "ts": @}`, "rpm=0; error=1"})
+	expectDecoded(t, Keys{}, "p/l/d", []string{`{"rpm": 0, "error": true, "ts": @}`, "error=1; rpm=0 status!"})
+	expectDecoded(t, Keys{Sensors: []string{"error"}}, "p/l/d", []string{`{"rpm": 0, "error": true, "ts": @}`, "rpm=0; error=1"})
 }
 
 func TestTextUnderAnUnknownKeyMayTellDevicesApart(t *testing.T) {

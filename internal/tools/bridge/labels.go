@@ -16,14 +16,6 @@ import (
 // The readings that come with the first value are the sensor's. Those with another are set aside, and their labels join their names.
 type label struct{ key, value string }
 
-// recordKeyLabel stands for a Source's RecordKey.
-const recordKeyLabel = "record_key"
-
-func doubtOfRecordKey(value string) *doubt {
-	return &doubt{doubtfulName, recordKeyLabel, fmt.Sprintf("the record's key is %.100q, and was something else beside the same sensor, so it may tell devices or sensors apart; "+
-		"give a --record-key such as '{device}', or '*' if keys mean nothing", value)}
-}
-
 // mostLabels bounds those of one reading.
 const mostLabels = 32
 
@@ -127,8 +119,8 @@ func (f *JSONFormat) checkLabels(s *scope, fields []member) *doubt {
 		key, value := mix(owner, xxhash.Sum64String(l.key)), xxhash.Sum64String(l.value)
 		for i := range fields {
 			if field := &fields[i]; !field.isOwnLabel(l) && !f.Memory.claim(mix(key, xxhash.Sum64String(field.key)), value) {
-				if l.key == recordKeyLabel && s.RecordKey != "" {
-					return doubtOfRecordKey(l.value)
+				if l == (label{s.Tag.Key, s.Tag.Value}) {
+					return s.Tag.doubt()
 				} else if f.Memory.isFull() {
 					return newDoubt(doubtfulName, l.key, "the key %.100[1]q may tell devices or sensors apart, and there are too many to tell; give --key device=%.100[1]s or --sensor-keys %.100[1]s")
 				}
@@ -151,10 +143,13 @@ func (m *member) isOwnLabel(l label) bool {
 }
 
 // labelledName is that of a reading which is set aside for its name. Rejected readings with equal names, times and values would be one.
-func (s *scope) labelledName(key string) string {
+func (s *scope) labelledName(key string, cause *doubt) string {
 	const mostBytes = 500
 	var labels string
 	for _, l := range slices.Backward(s.labels) {
+		if l.key == s.Tag.Key && cause.key != s.Tag.Key {
+			continue
+		}
 		if next := fmt.Sprintf(",%.50s=%.100s", l.key, l.value); len(labels)+len(next) <= mostBytes && checkSpelling(next) == nil {
 			labels = next + labels
 		}

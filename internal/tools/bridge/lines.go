@@ -21,7 +21,7 @@ import (
 )
 
 // ErrRetained refuses readings that have no time.
-var ErrRetained = errors.New("a reading has no timestamp, and the message is retained or has no timestamp in milliseconds itself, so its time is not known")
+var ErrRetained = errors.New("a reading has no timestamp, and the message is retained, so its time is not known")
 
 // CheckName fails for a name that line protocol cannot spell, or that is too long.
 func CheckName(name string) error {
@@ -109,7 +109,7 @@ func AppendTime(dst []byte, nanos int64) []byte {
 // LineFormat passes on line protocol. It adds the tags that the topic gives and a line lacks, and makes each timestamp one in nanoseconds.
 type LineFormat struct {
 	Precision time.Duration
-	// Memory has the first RecordKey of each sensor. It may be nil if no Source has one.
+	// Memory has the first Tag of each sensor. It may be nil if no message has one, or is Unstamped.
 	Memory *Memory
 }
 
@@ -159,19 +159,18 @@ func (s *Source) appendKey(lines, key []byte) ([]byte, error) {
 	return lines, nil
 }
 
-// checkRecordKey takes an entry whose key ends a batch from start on. If one of its sensors has come under another key of Kafka, it sets the line aside.
-func (f LineFormat) checkRecordKey(out *Batch, m *Message, start int, entry []byte) {
-	owner, answer := xxhash.Sum64(out.Lines[start:]), xxhash.Sum64String(m.Source.RecordKey)
+// checkTag takes an entry whose key ends a batch from start on. If one of its sensors has come under another Tag, it adds this one to the key.
+func (f LineFormat) checkTag(out *Batch, m *Message, start int, entry []byte) *doubt {
+	owner, answer := xxhash.Sum64(out.Lines[start:]), xxhash.Sum64String(m.Source.Tag.Value)
 	for field := range lineproto.FieldKeys(entry) {
 		if question := mix(owner, xxhash.Sum64(field)); !f.Memory.claim(question, answer) {
-			out.Lines = slices.Insert(out.Lines, start, doubtfulName.appendMark(nil)...)
-			if value := fmt.Sprintf("%.100s", m.Source.RecordKey); checkSpelling(value) == nil {
-				out.Lines = AppendTag(out.Lines, recordKeyLabel, value)
+			if value := fmt.Sprintf("%.100s", m.Source.Tag.Value); checkSpelling(value) == nil {
+				out.Lines = AppendTag(out.Lines, m.Source.Tag.Key, value)
 			}
-			f.Memory.noted.note(out, m, doubtOfRecordKey(m.Source.RecordKey))
-			return
+			return m.Source.Tag.doubt()
 		}
 	}
+	return nil
 }
 
 func (f LineFormat) appendEntry(out *Batch, m *Message, entry []byte) (isTimed bool, err error) {
@@ -185,9 +184,9 @@ func (f LineFormat) appendEntry(out *Batch, m *Message, entry []byte) (isTimed b
 	if out.Lines, err = m.Source.appendKey(out.Lines, entry[:keyEnd]); err != nil {
 		return false, err
 	}
-	if m.Source.RecordKey != "" {
-		f.checkRecordKey(out, m, start, entry)
-		start += int(reasonOf(out.Lines[start:]))
+	var d *doubt
+	if m.Source.Tag.Value != "" {
+		d = f.checkTag(out, m, start, entry)
 	}
 	last := bytes.LastIndexByte(entry, ' ')
 	switch stamp, err := strconv.ParseInt(string(entry[last+1:]), 10, 64); {
@@ -199,9 +198,16 @@ func (f LineFormat) appendEntry(out *Batch, m *Message, entry []byte) (isTimed b
 		return false, ErrRetained
 	default:
 		out.Lines = AppendTime(appendReceipts(append(out.Lines, entry[keyEnd:]...), start, m.Receipt), m.Arrived)
+		if m.Unstamped {
+			d = doubtOfStamp
+		}
 	}
 	if length, whole := lineproto.EntryLength(out.Lines[start:]); !whole || start+length != len(out.Lines) {
 		return false, errors.New("a string is not closed")
+	}
+	if d != nil {
+		out.Lines = slices.Insert(out.Lines, start, d.reason.appendMark(nil)...)
+		f.Memory.noted.note(out, m, d)
 	}
 	return isTimed, nil
 }

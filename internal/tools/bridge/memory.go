@@ -33,7 +33,8 @@ type Memory struct {
 	noted notedDoubts
 }
 
-func newMemory() Memory { return Memory{answers: map[uint64]uint64{}, unshared: map[uint64]bool{}} }
+// NewMemory returns one that knows nothing.
+func NewMemory() Memory { return Memory{answers: map[uint64]uint64{}, unshared: map[uint64]bool{}} }
 
 // claim takes the first answer to a question, and reports whether a later one equals it. Once it is full, it takes none.
 func (m *Memory) claim(question, answer uint64) bool {

@@ -21,7 +21,7 @@ func TestSubscribersAgreeOnTheFirstOfManyClaims(t *testing.T) {
 			t.Fatalf("%d claims are left: %v", len(m.unshared), err)
 		}
 	}
-	first, p := newMemory(), NewPoster(config)
+	first, p := NewMemory(), NewPoster(config)
 	for question := range uint64(3 * claims.Most) {
 		// That makes more entries than one reply has, and then some that are full.
 		if first.claim(^question, ^question); question < 100 {
@@ -29,7 +29,7 @@ func TestSubscribersAgreeOnTheFirstOfManyClaims(t *testing.T) {
 		}
 	}
 	share(p, &first)
-	second := newMemory()
+	second := NewMemory()
 	second.claim(^uint64(500), 7)
 	second.claim(1, 7)
 	share(NewPoster(config), &second)

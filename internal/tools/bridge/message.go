@@ -22,8 +22,9 @@ type Message struct {
 	// Key is only kept with it.
 	Payload, Key []byte
 	Source       *Source
-	// Retained says that it was published at some unknown time, as an unstamped record of Kafka was too.
-	Retained bool
+	// Retained says that it was published at some unknown time, so that its readings with no time are refused.
+	// With Unstamped, as of a record of Kafka that has no sound timestamp, those are in doubt.
+	Retained, Unstamped bool
 	// Arrived is the time of readings that have none, in Unix nanoseconds. It is a whole microsecond.
 	Arrived int64
 	// Follows is the newest time that an earlier run has saved of its topic, in Unix nanoseconds, or 0.
@@ -43,10 +44,20 @@ type Source struct {
 	ByWildcards bool
 	// Spare joins the levels under wildcards that give no name. They name a value that has no other.
 	Spare string
-	// RecordKey, unless it is empty, is a key of Kafka that nobody has explained. It is a label of all its readings.
-	RecordKey string
+	Tag   Tag
 	// clock is its sender's.
 	clock *localClock
+}
+
+// Tag is what a broker says of where a message is from, and no flag has explained. Unless its Value is empty, it is a label of all the readings.
+type Tag struct {
+	Key, Value string
+	// Advice names the flags that explain it.
+	Advice string
+}
+
+func (t *Tag) doubt() *doubt {
+	return newDoubt(doubtfulName, t.Key, "the %s is %.100q, and was something else for the same sensor, so it may tell devices or sensors apart; %s", t.Value, t.Advice)
 }
 
 // Give takes the names that a topic has, and defaults for the others.

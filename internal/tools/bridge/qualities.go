@@ -21,11 +21,13 @@ const leastSevereCode = 1 << 30
 type ownStatus struct {
 	quality string
 	doubt   *doubt
+	// isCause says that the member is what has put its object's status in doubt. It may be an alarm, and is itself sound.
+	isCause bool
 }
 
 // verdict is what the packages quality and vocabulary say of a text.
 type verdict struct {
-	isWords, isSure, isBad, isClassicGood, isClassicBad, isMeasurement, isState bool
+	isWords, isSure, isBad, isClassicGood, isClassicBad, isMeasurement, isState, isNumber bool
 }
 
 func (f *JSONFormat) judge(text string) verdict {
@@ -40,7 +42,7 @@ func (f *JSONFormat) judge(text string) verdict {
 		}
 		code, isCode := quality.Code(text)
 		v = verdict{!isCode && quality.Known(text), quality.IsSurelyStatus(text) || code >= leastSevereCode, quality.Unstated.IsBad(text),
-			quality.IsClassicGood(text), quality.IsClassicBad(text), quality.IsMeasurement(text), vocabulary.IsState(text)}
+			quality.IsClassicGood(text), quality.IsClassicBad(text), quality.IsMeasurement(text), vocabulary.IsState(text), isCode}
 		f.verdicts[strings.Clone(text)] = v
 	}
 	return v
@@ -48,7 +50,7 @@ func (f *JSONFormat) judge(text string) verdict {
 
 // readStatuses takes the best key that is surely a status for the object's. The others are readings, and are watched for a bad one.
 func (f *JSONFormat) readStatuses(o *object) {
-	outer, best := o.quality, -1
+	outer, isInDoubt, best := o.quality, o.doubt != nil, -1
 	for i := range len(o.members) {
 		if o.members[i].role != statusKey {
 			continue
@@ -68,12 +70,38 @@ func (f *JSONFormat) readStatuses(o *object) {
 		switch m := &o.members[i]; {
 		case m.word.role != statusKey || m.role != readingKey:
 		case m.word.truths != nil:
-			if o.hasValue && !f.judge(o.quality).isBad && f.mayDeny(m) {
-				o.doubt = cmp.Or(o.doubt, doubtOfStatus(m))
+			if f.judge(o.quality).isBad || !f.mayDeny(m) {
+				continue
 			}
+			if !o.hasValue && !isInDoubt {
+				m.own = &ownStatus{quality: o.quality, isCause: true}
+			}
+			o.doubt = cmp.Or(o.doubt, doubtOfStatus(m))
 		case m.isPlain():
 			f.watchStatus(o, i, outer)
 		}
+	}
+}
+
+// wrapsReadings reports whether an object is an envelope, whose "status" is that of the message and of no machine.
+func (o *object) wrapsReadings() bool {
+	return slices.ContainsFunc(o.members, func(m member) bool { return m.role == wrapperKey && m.value.Type == gjson.JSON })
+}
+
+// readHeaderStatuses lets a key such as "success" speak of an object's readings from within its "meta" or its "result".
+func (f *JSONFormat) readHeaderStatuses(o *object) {
+	for i := range o.members {
+		header := &o.members[i]
+		if header.value.Type != gjson.JSON || header.role != envelopeKey && (header.role != readingKey || !header.word.headsStates) {
+			continue
+		}
+		header.value.ForEach(func(key, value gjson.Result) bool {
+			m := member{key: key.Str, word: f.wordOf(key.Str), value: value}
+			if m.word.role == statusKey && o.doubt == nil && (m.word.truths != nil && f.mayDeny(&m) || f.judge(value.Str).isSure && f.judge(value.Str).isBad) {
+				o.doubt, header.own = doubtOfStatus(&m), &ownStatus{quality: o.quality, isCause: true}
+			}
+			return true
+		})
 	}
 }
 
@@ -189,7 +217,7 @@ func (f *JSONFormat) watchStatus(o *object, at int, outer string) {
 	owner, isSure := o.ownerOf(at)
 	isStray := owner == nil && m.word.status.Owner != ""
 	// Elsewhere, a status of 5 or "Fault" is the machine's, and a quality of 20 is measured unless the table says otherwise.
-	speaksOfValue := !isStray && (o.hasValue || (owner != nil || m.word.status.IsQualified) && !m.value.IsBool())
+	speaksOfValue := !isStray && (o.hasValue || o.wrapsReadings() && owner == nil && !f.judge(status).isNumber || (owner != nil || m.word.status.IsQualified) && !m.value.IsBool())
 	var said ownStatus
 	switch {
 	case isStray && !o.hasValue:
@@ -204,7 +232,7 @@ func (f *JSONFormat) watchStatus(o *object, at int, outer string) {
 		return
 	}
 	if !isSure {
-		said = ownStatus{o.quality, doubtOfStatus(m)}
+		said = ownStatus{quality: o.quality, doubt: doubtOfStatus(m)}
 	}
 	switch m.own = &(ownStatus{quality: outer}); {
 	case owner != nil:

@@ -173,7 +173,7 @@ func (f *JSONFormat) readRecord(o *object, r *record) {
 		o.add("t", sensorWord, textOf(written))
 	case seconds >= leastAbsoluteTime:
 		o.nanos = (micros(base.Num) + micros(offset.Num)) * 1000
-	case seconds != 0 && !f.m.Retained:
+	case seconds != 0 && !f.m.Retained && !f.m.Unstamped:
 		o.nanos, f.m.CountsFromArrival = f.m.Arrived+micros(seconds)*1000, true
 	}
 	for i := 0; i < len(r.others); i += 2 {

@@ -57,7 +57,7 @@ func (f *JSONFormat) readTimes(o *object) {
 			m.role = ignoredKey
 		} else if c.rank == weakRank && m.value.Type == gjson.Number && m.value.Num < LeastUnixTime {
 			continue
-		} else if c.nanos, err = f.readTime(&c.clock, o.wholeTime(m)); err == nil {
+		} else if c.nanos, err = f.readTime(&c.clock, o.wholeTime(m), o.depth); err == nil {
 			found = append(found, c)
 		} else if (c.rank <= usualRank || c.rank == clearRank && o.nanos == 0) && (unread.member == nil || c.rank < unread.rank) {
 			unread, unreadErr = c, err
@@ -150,7 +150,7 @@ func (f *JSONFormat) mayGiveOtherTime(m *member) bool {
 	if !looksLikeTime(m, f.m.Arrived) {
 		return false
 	}
-	nanos, err := f.readTime(new(localClock), m.value)
+	nanos, err := f.readTime(new(localClock), m.value, 0)
 	return err != nil || !f.agreesWithArrival(nanos)
 }
 
@@ -183,8 +183,8 @@ func doubtOfUnknownTime(key string) *doubt {
 	return newDoubt(doubtfulTime, key, "no key is known to give the time, and %.100[1]q may; give --key ts=%.100[1]s, or --sensor-keys %.100[1]s if it is only a reading")
 }
 
-// readTime reads RFC 3339, or a Unix time since 2001 in s, ms, µs or ns, which its digits tell apart.
-func (f *JSONFormat) readTime(clock *localClock, value gjson.Result) (int64, error) {
+// readTime reads RFC 3339, or a Unix time since 2001 in s, ms, µs or ns, which its digits tell apart. depth is that of its object.
+func (f *JSONFormat) readTime(clock *localClock, value gjson.Result, depth int) (int64, error) {
 	text := value.Raw
 	if value.Type == gjson.String {
 		text = value.Str
@@ -203,10 +203,12 @@ func (f *JSONFormat) readTime(clock *localClock, value gjson.Result) (int64, err
 		case err != nil || at.Unix() <= 0 || at.Unix() >= math.MaxInt64/int64(time.Second)-86400:
 		case strings.Contains(layout, "Z"):
 			return at.UnixNano(), nil
-		case f.Zone == nil:
-			return 0, fmt.Errorf("the time %s names no zone; give --time-zone", text)
 		default:
-			instant, isSure := clock.instant(f.Zone, at.UnixMicro(), f.m.Arrived/1000)
+			zone, err := f.zoneAt(depth, at.UnixMicro())
+			if err != nil {
+				return 0, fmt.Errorf("the time %s names no zone, and %w", text, err)
+			}
+			instant, isSure := clock.instant(zone, at.UnixMicro(), f.m.Arrived/1000)
 			if !isSure {
 				return 0, fmt.Errorf("the time %s is in the hour that repeats, and no earlier message shows in which pass; send times with their offset", text)
 			}

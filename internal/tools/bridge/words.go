@@ -52,6 +52,8 @@ const (
 	// Objects under a wrapperKey add nothing to the names of their sensors. Those under an envelopeKey speak of the readings beside it.
 	wrapperKey
 	envelopeKey
+	// A momentKey may itself be a time.
+	momentKey
 )
 
 // rank orders the keys of one role. The best comes first. Keys of other roles than names, times, statuses and values have none.
@@ -89,6 +91,8 @@ type word struct {
 	textIdentifies, mayIdentify, hintsAtTime bool
 	// headsStates says that text under it names nothing, unless it stands beside a value.
 	headsStates bool
+	// headsZones says that it may give the zone of a time, and isUnknown that nothing says what a number under it is.
+	headsZones, isUnknown bool
 	// namesSource says that an object under it, as under "device", may tell where the readings beside it are from.
 	namesSource bool
 }
@@ -143,6 +147,9 @@ func (k *Keys) meaningOf(key string) *word {
 	w.isLoose = vocabulary.IsOccasion(key) || vocabulary.IsRemark(key) || w.role == statusKey || w.role == timeKey
 	w.headsStates = vocabulary.HeadsStates(key)
 	w.namesSource = !w.isLoose && (w.textIdentifies || vocabulary.MayIdentify(strings.TrimSuffix(key, "s")))
+	w.headsZones = vocabulary.Zones.Has(key)
+	w.isLoose = w.isLoose || w.headsZones
+	w.isUnknown = w.role == readingKey && !w.isLoose && !w.headsStates && !w.textIdentifies && !vocabulary.HeadsMeasurements(key)
 	for name, given := range k.Named {
 		if isKey(given) {
 			w.role, w.rank, w.part, w.status, w.isOPC = namedRoles[name], flagRank, slices.Index(naming.Parts[:], name), vocabulary.Status{}, false
@@ -164,6 +171,8 @@ func usualMeaning(key, plain string) word {
 	switch w, isOwn := jsonWords[plain]; {
 	case key == "name", key == "tag", key == "id":
 		return word{role: sensorKey, rank: usualRank, part: SensorName}
+	case mayBeMoment(key):
+		return word{role: momentKey}
 	case isOwn:
 		w.time = kind
 		return w

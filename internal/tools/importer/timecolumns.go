@@ -27,11 +27,9 @@ const wholeHourFormat = " %02s:00"
 // sensorsLikeParts are relative humidity, manganese, specific conductance and suspended solids.
 const sensorsLikeParts = "hr mn sc ss"
 
-const hourPart, milliPart, zoneHeadings = 3, 6, "tz timezone zeitzone utcoffset gmtoffset tzoffset"
+const hourPart, milliPart = 3, 6
 
 var (
-	zoneCell     = regexp.MustCompile(`^([-+]\d\d:\d\d|(UTC|GMT)([-+][\d:]+)?|CES?T|[ECMP][DS]T|(Africa|America|Asia|Australia|Europe|Pacific)/\w+)$`)
-	meridiemCell = regexp.MustCompile(`(?i)^([ap]\.? ?m\.?|(vor|nach)m\.?|[上下]午|午[前後]|오[전후])$`)
 	// dayZero matches the dates that spreadsheets, databases and data frames put before a time of day, and midnight what they put after a date.
 	dayZero  = regexp.MustCompile(`^(1899\D12\D3[01]|(1900|1904|1970|0001)\D0?1\D0?[01]|(12\D3[01]|3[01]\D12)\D1899|0?[01]\D0?[01]\D(1900|1904|1970))[ T]+`)
 	midnight = regexp.MustCompile(`(?i)[ T]+(0?0:00(:00(\.0+)?)?|12:00(:00)? ?am)$`)
@@ -63,9 +61,9 @@ func (l *layout) findTime() error {
 	if err = cmp.Or(err, l.findDate(named)); err == nil {
 		err = l.findClock(named)
 	}
-	isZone := func(c int) bool { return isOneOf(l.free[c], zoneHeadings) || l.mostly(c, zoneCell.MatchString) }
+	isZone := func(c int) bool { return vocabulary.Zones.Has(l.free[c]) || l.mostly(c, vocabulary.IsZone) }
 	for _, test := range []func(int) bool{func(c int) bool {
-		return isOneOf(l.headings[c], "ap ampm") && l.mostly(c, isWord) || l.mostly(c, meridiemCell.MatchString)
+		return isOneOf(l.headings[c], "ap ampm") && l.mostly(c, isWord) || l.mostly(c, vocabulary.IsMeridiem)
 	}, isZone} {
 		if found := l.unused(test); err == nil && found != nil && l.firstTime().clock != "" && l.firstTime().zone == "" {
 			l.addPiece(found[0], " %s")
@@ -242,7 +240,7 @@ func (l *layout) timeText(r *row) string {
 	text := r.cell(l.when[0].column)
 	for i, piece := range l.when[1:] {
 		cell := r.cell(piece.column)
-		if i == 0 && len(text) > len("2024-03-13") && piece.format[0] == ' ' && !meridiemCell.MatchString(cell) {
+		if i == 0 && len(text) > len("2024-03-13") && piece.format[0] == ' ' && !vocabulary.IsMeridiem(cell) {
 			text = midnight.ReplaceAllString(text, "")
 		}
 		if len(cell) > len("10:15:30.000") {

@@ -59,8 +59,8 @@ func (l *lane) decode(a *arrival) {
 	l.receipt = appendReceipt(l.receipt[:0], a.Record)
 	m := bridge.Message{Topic: a.Topic, Payload: withoutSchemaID(a.Value), Receipt: l.receipt}
 	if m.Arrived = timeOf(a.Record); m.Arrived == 0 {
-		// The present time helps to read a value's own. A reading that got it would be doubled by a replay.
-		m.Retained, m.Arrived = true, now()
+		// The present time helps to read a value's own. A reading that gets it is in doubt, or a replay would double it.
+		m.Unstamped, m.Arrived = true, now()
 	}
 	var err error
 	if m.Source, err = l.sources.of(a.Record); err == nil {

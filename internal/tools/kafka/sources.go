@@ -95,7 +95,7 @@ func (s *sources) of(record *kgo.Record) (*bridge.Source, error) {
 	source, names := new(bridge.Source), [4]string{}
 	switch text, isText := textOfKey(key); {
 	case s.key == nil:
-		source.RecordKey = text
+		source.Tag = bridge.Tag{Key: "record_key", Value: text, Advice: "give a --record-key such as '{device}', or '*' if keys mean nothing"}
 	case !isText:
 		return nil, fmt.Errorf("the key %.100q is no text, so it does not fit --record-key", key)
 	case !s.key.Fits(text):

@@ -88,7 +88,8 @@ func TestARecordWithNoTimestampGivesNoReadingATime(t *testing.T) {
 	r.start()
 	r.awaitCommitted(3)
 	r.expect(everything, "p/l/d b 0 2")
-	r.expectRefused("substring(reason FROM 'not known.*')", "not known (partition 0, offset 0)", "not known (partition 0, offset 2)")
+	r.expect("SELECT sensor || ' ' || reason FROM rejected_readings ORDER BY 1", "a doubtful time", "c doubtful time")
+	r.expectRefused("substring(reason FROM 'no timestamp') || substring(reason FROM ' \\(.*')", "no timestamp (partition 0, offset 0)", "no timestamp (partition 0, offset 2)")
 }
 
 func TestEverySpellingOfASensorHasOneReceipt(t *testing.T) {

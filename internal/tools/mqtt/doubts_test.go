@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"regexp"
 	"slices"
 	"testing"
 
@@ -47,4 +48,28 @@ func TestASensorKeepsItsDeviceWhenTheStateIsLost(t *testing.T) {
 	client.Send("p/l/d", `{"ts": 1710324001, "moteid": 2, "a": 85}`)
 	client.Send("p/l/d", `{"ts": 1710324002, "moteid": 1, "a": 5}`)
 	r.await(everything, "p/l/d a 0 4", "p/l/d a 2 5", "p/l/d a,moteid=2 1 doubtful name:85", "p/l/d moteid 0 1", "p/l/d moteid 2 1", "p/l/d moteid,moteid=2 1 doubtful name:2")
+}
+
+func TestLevelsThatNameNothingMayTellSensorsApart(t *testing.T) {
+	for filter, want := range map[string]string{"{plant}/{line}/{device}/+": "motor2", "p/l/d/#": "motor2", "{plant}/{line}/{device}/*": "", "p/l/d/**": ""} {
+		config := &Config{Topics: []string{filter}, Settings: bridge.Settings{Table: "readings", Names: [4]string{"p", "l", "d"}}}
+		topics, _ := parseTopics(config)
+		for payload, decoder := range map[string]bridge.Decoder{
+			`{"temp": 1}`: bridge.NewJSONFormat(&config.Settings), "readings temp=1": bridge.LineFormat{Precision: 1, Memory: new(bridge.NewMemory())},
+		} {
+			var out bridge.Batch
+			for _, level := range []string{"motor1", "motor2", "motor1"} {
+				plainFormat{decoder, topics}.decode(&message{topic: "p/l/d/" + level, payload: []byte(payload), arrived: 1}, &out)
+			}
+			var aside string
+			for _, entry := range out.Entries() {
+				if text := out.Text(entry); text[0] == ' ' {
+					aside += string(regexp.MustCompile(`motor\d`).Find(text))
+				}
+			}
+			if aside != want || len(out.Entries()) != 3 || !fitsAny(topics.subscribed, "p/l/d/motor1") {
+				t.Errorf("%s gives %q", filter, out.Lines)
+			}
+		}
+	}
 }

@@ -169,10 +169,9 @@ func (s *subscriber) begin(ctx context.Context, destination ingest.Destination) 
 	case "json":
 		format := bridge.NewJSONFormat(&s.Settings)
 		s.format, s.memory = plainFormat{format, s.topics}, &format.Memory
-		s.memory.Recall(s.session.read)
-		return s.poster.ShareClaims(ctx, s.memory.Exchange)
 	case "line":
-		s.format = plainFormat{bridge.LineFormat{Precision: s.Precision}, s.topics}
+		s.memory = new(bridge.NewMemory())
+		s.format = plainFormat{bridge.LineFormat{Precision: s.Precision, Memory: s.memory}, s.topics}
 	default:
 		// Once the host is online, edge nodes hand over what they have stored.
 		if !destination.TakesNumbers {
@@ -186,7 +185,8 @@ func (s *subscriber) begin(ctx context.Context, destination ingest.Destination) 
 		_, err := s.poster.Save(ctx, &stale)
 		return err
 	}
-	return nil
+	s.memory.Recall(s.session.read)
+	return s.poster.ShareClaims(ctx, s.memory.Exchange)
 }
 
 // serve saves all that a connection brings.

@@ -24,7 +24,7 @@ type intake struct {
 	format format
 	// host is nil unless the format is Sparkplug.
 	host *sparkplugHost
-	// memory is nil unless it is JSON.
+	// memory is nil if it is.
 	memory  *bridge.Memory
 	repeats repeats
 	twins   twins

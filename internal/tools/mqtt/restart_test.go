@@ -2,6 +2,9 @@ package mqtt
 
 import (
 	"fmt"
+	"log/slog"
+	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +18,7 @@ func TestNewFiltersThatOverlapSaveTheQueueOfAFormerOne(t *testing.T) {
 		t.Run(former, func(t *testing.T) {
 			r := newRig(t, "json", former)
 			r.config.Names = [4]string{"p", "l", "d"}
+			other := strings.Replace(sample(51), "{", `{"sensor": "other", `, 1)
 			client := r.mustStart()
 			r.mustStop()
 			for i := range 50 {
@@ -23,7 +27,7 @@ func TestNewFiltersThatOverlapSaveTheQueueOfAFormerOne(t *testing.T) {
 			r.config.Topics = []string{"berlin/+/#", "+/energy/#"}
 			r.mustStart()
 			client.Send("munich/press/p1", sample(50))
-			client.Send("berlin/oven/o1", sample(51))
+			client.Send("berlin/oven/o1", other)
 			r.await("SELECT count(*) || ' ' || max(ts - '2024-03-13 10:00Z') FROM readings", "51 00:00:51")
 		})
 	}
@@ -90,4 +94,37 @@ func TestMessagesThatShareAnIDInFlightAreEachKnownWhenTheyAreResent(t *testing.T
 	r.confirm([]uint16{5}, time.Now())
 	payloads = payloads[1:2]
 	judgeAll(true, isNew)
+}
+
+func TestNoSessionPassesToAnotherClusterUnlessItIsNamed(t *testing.T) {
+	config := &Config{Broker: &url.URL{Host: "broker"}, Topics: []string{"#"}, Settings: bridge.Settings{Format: "json", Log: slog.New(slog.DiscardHandler)}}
+	topics, _ := parseTopics(config)
+	idFor := func(cluster string) (string, error) {
+		s, err := openSession(config, topics, cluster)
+		if err != nil {
+			return "", err
+		}
+		defer s.close()
+		return s.ClientID, nil
+	}
+	one, _ := idFor("one")
+	if other, _ := idFor("other"); other == one {
+		t.Errorf("with no state, both have %s", one)
+	}
+	config.StateDir = t.TempDir()
+	one, _ = idFor("one")
+	if other, err := idFor("other"); !strings.Contains(fmt.Sprint(err), "--client-id "+one) {
+		t.Errorf("the other has %s: %v", other, err)
+	}
+	if again, err := idFor("one"); again != one {
+		t.Errorf("it has %s, and not %s: %v", again, one, err)
+	}
+	config.ClientID = one
+	if named, err := idFor("other"); named != one {
+		t.Error(err)
+	}
+	config.Format, config.HostID = "sparkplug", "host"
+	if _, err := idFor("other"); err == nil {
+		t.Error("Sparkplug's clean start would discard the queue")
+	}
 }

@@ -23,7 +23,7 @@ const sessionFile, stateVersion = "session", 1
 // It belongs to Run's goroutine.
 type session struct {
 	ClientID string
-	// Flags is the id that the flags of its last run would give a new session. It is empty if --client-id has always named it.
+	// Flags is the digest of its last run's, from which a new session's id is made. It is empty if --client-id has always named it.
 	Flags   string
 	Cluster string
 	// HostID is empty unless the format is Sparkplug.
@@ -55,6 +55,9 @@ func digest(parts ...any) string {
 	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, parts...)))
 }
 
+// newID keeps the subscribers of two clusters apart, or each would get only some of the messages.
+func newID(flags, cluster string) string { return "shoal-" + digest(flags, cluster) }
+
 // openSession finds the session that a run goes on with, or makes one.
 func openSession(config *Config, t *topics, cluster string) (*session, error) {
 	flags := "shoal-" + digest(config.Format, config.Topics, config.Table, config.Names, config.HostID)
@@ -63,7 +66,7 @@ func openSession(config *Config, t *topics, cluster string) (*session, error) {
 		wanted.HostID = config.HostID
 	}
 	if config.StateDir == "" {
-		wanted.ClientID = cmp.Or(wanted.ClientID, flags)
+		wanted.ClientID = cmp.Or(wanted.ClientID, newID(flags, cluster))
 		return &wanted, nil
 	}
 	parent := brokerDir(config.StateDir, config.Broker)
@@ -82,6 +85,9 @@ func openSession(config *Config, t *topics, cluster string) (*session, error) {
 	s.warn(cmp.Or(os.MkdirAll(s.dir, 0o700), s.acquire(syscall.LOCK_NB)))
 	if !s.read(sessionFile, s) {
 		s.MayHaveGiven = len(t.subscribed) < len(t.wanted)
+	} else if s.HostID == "" && wanted.HostID != "" {
+		s.close()
+		return nil, fmt.Errorf("the broker may hold messages for --client-id %s, which --format sparkplug would discard; give another", s.ClientID)
 	}
 	if s.isSameCluster = s.sharesCluster(&wanted); !s.isSameCluster {
 		s.Settled = nil
@@ -97,24 +103,31 @@ func openSession(config *Config, t *topics, cluster string) (*session, error) {
 
 // chooseID takes the id that the same flags had last, or else that of a subscriber which has stopped and had some of the same topics.
 func (s *session) chooseID(parent string) error {
-	var taken, heirless []string
+	var taken, heirless, foreign []string
 	folders, _ := os.ReadDir(parent) // A failure shows when the session's own folder is made.
 	for _, folder := range folders {
 		other := session{dir: filepath.Join(parent, folder.Name())}
-		if other.read(sessionFile, &other); other.Flags == s.Flags {
+		if other.read(sessionFile, &other); other.Flags == s.Flags && s.sharesCluster(&other) {
 			s.ClientID = other.ClientID
 			return nil
 		}
 		taken = append(taken, other.ClientID)
 		sharesTopics := slices.ContainsFunc(s.Filters, func(filter string) bool { return fitsAny(other.Filters, filter) })
-		if other.Flags != "" && other.HostID == s.HostID && s.sharesCluster(&other) && sharesTopics && other.acquire(syscall.LOCK_NB) == nil {
-			heirless = append(heirless, other.ClientID)
-			other.close()
+		if other.Flags == "" || other.HostID != s.HostID || !sharesTopics || other.acquire(syscall.LOCK_NB) != nil {
+			continue
 		}
+		if other.close(); s.sharesCluster(&other) {
+			heirless = append(heirless, other.ClientID)
+		} else if other.Flags == s.Flags && s.HostID == "" {
+			foreign = append(foreign, other.ClientID)
+		}
+	}
+	if len(heirless) == 0 && len(foreign) > 0 {
+		return fmt.Errorf("these flags last saved in another cluster, for which the broker may hold messages; give --client-id %s if this cluster takes that one's place, or else a new --client-id", foreign[0])
 	}
 	switch len(heirless) {
 	case 0:
-		for s.ClientID = s.Flags; slices.Contains(taken, s.ClientID); {
+		for s.ClientID = newID(s.Flags, s.Cluster); slices.Contains(taken, s.ClientID); {
 			s.ClientID = "shoal-" + digest(s.ClientID)
 		}
 	case 1:

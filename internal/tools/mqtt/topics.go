@@ -36,6 +36,10 @@ func parseTopics(config *Config) (*topics, error) {
 			switch isLast := i == len(levels)-1; {
 			case level == "#" && isLast, level == "+":
 				shape[i] = "*"
+			case level == "**" && isLast:
+				levels[i], shape[i] = "#", "*"
+			case level == "*":
+				levels[i] = "+"
 			case strings.ContainsAny(level, "#+") || topic == "":
 				return nil, fmt.Errorf("in the topic %q, + must be a whole level, and # the last one", topic)
 			case level == "{sensor}" && isLast:
@@ -99,6 +103,7 @@ func (t *topics) names(topic string) *bridge.Source {
 			}
 			if fits {
 				found.Spare = spareLevels(t.written[i], levels)
+				found.Tag.Value = found.Spare
 			}
 		} else {
 			// Wildcards stand for the names that no flag gives, if there are just as many. One more + is the sensor.
@@ -112,11 +117,15 @@ func (t *topics) names(topic string) *bridge.Source {
 			if len(lacking) == 0 {
 				found.Spare = strings.Join(open, "/")
 			}
+			if !found.ByWildcards {
+				found.Tag.Value = strings.Join(open, "/")
+			}
 		}
 		if fits {
 			break
 		}
 	}
+	found.Tag.Key, found.Tag.Advice = "subtopic", "put {sensor} or {device} in --topic, or write * for a level and ** for the last levels if they mean nothing"
 	found.Give(names, t.defaults)
 	t.known[topic] = found
 	return found

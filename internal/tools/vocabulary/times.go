@@ -27,6 +27,20 @@ var (
 	timeHint       = regexp.MustCompile(`(?i:time|date|stamp|epoch|clock|zeit|(^|[^a-z])(ts|at|on)$|ed$)|[a-z](At|Ts)$`)
 )
 
+var (
+	// Zones head the zone of the time beside them.
+	Zones = words("tz timezone zeitzone utcoffset gmtoffset tzoffset")
+
+	zoneText     = regexp.MustCompile(`^([-+]\d\d:\d\d|(UTC|GMT)([-+][\d:]+)?|CES?T|[ECMP][DS]T|(Africa|America|Asia|Australia|Europe|Pacific)(/\w+)+)$`)
+	meridiemText = regexp.MustCompile(`(?i)^([ap]\.? ?m\.?|(vor|nach)m\.?|[上下]午|午[前後]|오[전후])$`)
+)
+
+// IsZone reports whether a text is the name or the offset of a time zone, under whatever heading.
+func IsZone(text string) bool { return zoneText.MatchString(text) }
+
+// IsMeridiem reports whether a text is AM or PM, in some language.
+func IsMeridiem(text string) bool { return meridiemText.MatchString(text) }
+
 // KindOfTime returns what a heading says of a time.
 func KindOfTime(heading string) TimeKind {
 	whole, bare := Plain(heading), Plain(aroundTimeWord.ReplaceAllString(heading, ""))

@@ -1,6 +1,9 @@
 package quality
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestABadStatusIsBadInAnySpelling(t *testing.T) {
 	for quality, want := range map[string]bool{
@@ -37,6 +40,14 @@ func TestACodeIsJudgedByTheTablesCodes(t *testing.T) {
 			if got := [3]bool{Unstated.IsBad(status), DA.IsBad(status), UA.IsBad(status)}; got != want {
 				t.Errorf("%q is bad: %v, want %v", status, got, want)
 			}
+		}
+	}
+}
+
+func TestACodeWithItsTopBitSetIsBadWithOrWithoutASign(t *testing.T) {
+	for _, code := range []uint32{0x80000000, 0x8000020A, 0xC0000300, 0xC000030C} {
+		if !Unstated.IsBad(fmt.Sprint(code)) || !Unstated.IsBad(fmt.Sprint(int32(code))) {
+			t.Errorf("%#x is good", code)
 		}
 	}
 }

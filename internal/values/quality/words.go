@@ -93,5 +93,5 @@ func isSurelyBadCode(word string) bool {
 }
 
 // IsSignedBadCode reports whether a number is a bad OPC UA status code that was written as a signed 32-bit integer.
-// Those are 0x80000000 to 0xBFFFFFFF. A small negative number, such as a signal's strength, is none.
-func IsSignedBadCode(code int64) bool { return code >= math.MinInt32 && code < math.MinInt32/2 }
+// Those have their top bit set, as Ignition's errors from 0xC0000000 do too. A small negative number, such as a signal's strength, is none.
+func IsSignedBadCode(code int64) bool { return code >= math.MinInt32 && code <= -1e9 }

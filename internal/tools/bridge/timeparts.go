@@ -1,0 +1,138 @@
+package bridge
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"shoal/internal/tools/vocabulary"
+	"shoal/internal/values/types"
+)
+
+// A time that names no zone may have further parts under keys of their own. The zone of its object, or of the nearest around that, is used.
+// Any other part puts the time in doubt.
+
+// timePart is a member that may be one. Its key is empty if there is none.
+type timePart struct {
+	key   string
+	value gjson.Result
+	// isMeridiem says that it is AM or PM, and no zone.
+	isMeridiem bool
+}
+
+// enclosing is a message or an object that is being read. part is valid once isSearched.
+type enclosing struct {
+	value      gjson.Result
+	part       timePart
+	isSearched bool
+}
+
+// findPart searches an object's members and those of some levels below. It prefers AM or PM, which leaves the time in doubt whatever its zone.
+func (f *JSONFormat) findPart(in gjson.Result, levels int) (found timePart) {
+	in.ForEach(func(key, value gjson.Result) bool {
+		next := timePart{key: key.Str, value: value}
+		switch w := f.wordOf(key.Str); {
+		case w.isSensor || w.role == ignoredKey || value.Type == gjson.Null:
+			return true
+		case value.Type == gjson.JSON && !w.headsZones:
+			if next = (timePart{}); levels > 1 {
+				next = f.findPart(value, levels-1)
+			}
+		case vocabulary.IsMeridiem(value.Str):
+			next.isMeridiem = true
+		case !w.headsZones && !vocabulary.IsZone(value.Str):
+			return true
+		}
+		if found.key == "" || next.isMeridiem {
+			found = next
+		}
+		return !found.isMeridiem
+	})
+	return found
+}
+
+func (f *JSONFormat) partIn(e *enclosing, levels int) timePart {
+	if !e.isSearched {
+		e.part, e.isSearched = f.findPart(e.value, levels), true
+	}
+	return e.part
+}
+
+// zoneAt returns that of a local time, in microseconds, which stands at some depth of the message.
+func (f *JSONFormat) zoneAt(depth int, local int64) (*types.Zone, error) {
+	stray := f.partIn(&f.whole, MaxDepth)
+	for ; stray.key != "" && !stray.isMeridiem && depth > 0; depth-- {
+		if e := &f.enclosing[depth]; e.value.IsObject() && f.partIn(e, 1).key != "" {
+			if zone := e.part.zone(); zone != nil {
+				return zone, nil
+			}
+			stray = e.part
+			break
+		}
+	}
+	switch {
+	case stray.key != "" && !stray.agreesWith(f.Zone, local):
+		return nil, fmt.Errorf("the key %.100[1]q is %.100[2]s, and may be a part of it; send the time with its offset, or give --sensor-keys %.100[1]s", stray.key, stray.value.Raw)
+	case f.Zone == nil:
+		return nil, errors.New("nothing else does; give --time-zone")
+	}
+	return f.Zone, nil
+}
+
+// zone returns nil unless the part can mean only one. A bare number has no unit, and countries share abbreviations.
+func (p timePart) zone() *types.Zone {
+	name := p.value.Str
+	if offset := strings.TrimPrefix(strings.TrimPrefix(name, "UTC"), "GMT"); name != "" && (offset == "" || name == "Z") {
+		return types.FixedZone(0)
+	} else if strings.HasPrefix(offset, "+") || strings.HasPrefix(offset, "-") {
+		name = offset
+	} else if !strings.Contains(name, "/") {
+		return nil
+	}
+	zone, _ := types.ParseZone(name) // It is nil after an error.
+	return zone
+}
+
+func (p timePart) agreesWith(given *types.Zone, local int64) bool {
+	if given == nil || p.isMeridiem {
+		return false
+	}
+	at, _ := given.FromLocal(local)
+	own := p.zone()
+	return p.value.Str == given.Abbreviation(at) || own != nil && own.Offset(at) == given.Offset(at)
+}
+
+// A key may itself be a time, as in {"2024-03-13T10:00:00Z": {"temp": 21.5}}.
+
+// mayBeMoment is the test of a key that does not depend on when it comes.
+func mayBeMoment(key string) bool {
+	const leastDigits = 10
+	return isWrittenDate(key) || writtenClock.MatchString(key) || len(key) >= leastDigits && isNumeral(key)
+}
+
+// readMoments reads what stands under such keys. A number that is no recent time is a name, and one that is over a day old may be either.
+func (f *JSONFormat) readMoments(o *object) {
+	const day = 24 * 3600 * 1e9
+	for i := range o.members {
+		m := &o.members[i]
+		if m.role != momentKey {
+			continue
+		}
+		key := member{word: m.word, value: textOf(m.key)}
+		if m.role = readingKey; isNumeral(m.key) && !looksLikeTime(&key, f.m.Arrived) {
+			continue
+		}
+		inner := o.scope
+		m.role, inner.place = ignoredKey, underKey
+		nanos, err := f.readTime(inner.clock, key.value, o.depth)
+		if err == nil && (!isNumeral(m.key) || f.m.Arrived-nanos < day) {
+			inner.nanos, inner.timeDoubt, inner.array = nanos, nil, nil
+		} else {
+			inner.timeDoubt = &doubt{doubtfulTime, "a key", fmt.Sprintf("the key %.100q may be a time; send it as in 2024-03-13T10:00:00Z, or under a key such as \"ts\"", m.key)}
+			inner.extendName(m.key)
+		}
+		f.walk(m.value, inner)
+	}
+}
