@@ -32,6 +32,9 @@ var rejectReasons = [doubtReasons]backend.RejectReason{
 
 func (r doubtReason) appendMark(lines []byte) []byte { return append(lines, "    "[:r]...) }
 
+// MarkDoubtfulName starts a line whose readings are to be kept as rejected for that reason.
+func MarkDoubtfulName(lines []byte) []byte { return doubtfulName.appendMark(lines) }
+
 // path is where lines with the mark are posted. A node that is yet to be upgraded may know only the reason "repeat".
 func (r doubtReason) path() string {
 	if r == notInDoubt {

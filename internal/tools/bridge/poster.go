@@ -76,7 +76,8 @@ type Poster struct {
 	// Waiting has the lines that the cluster has deferred, and waitsFor says why, if there are any.
 	Waiting  Batch
 	WaitsFor string
-	// abandonedFor is what the lines waited for that were given up.
+	// Abandoned has the lines that were given up, and abandonedFor is what they waited for.
+	Abandoned    []byte
 	abandonedFor string
 
 	// counts were as in reported at reportedAt. problem is the first since then.

@@ -19,8 +19,10 @@ import (
 // HasRoom reports whether further messages can be saved beside those that wait.
 func (p *Poster) HasRoom() bool { return len(p.Waiting.Lines) < BatchBytes }
 
-// Abandon gives up the lines that wait. At a stop, Sparkplug's are lost anyway, and must not cost those behind them.
-func (p *Poster) Abandon() { p.Waiting, p.abandonedFor = Batch{}, p.WaitsFor }
+// Abandon tries the lines that wait no more. At a stop, they must not hold up Sparkplug's further lines.
+func (p *Poster) Abandon() {
+	p.Abandoned, p.Waiting, p.abandonedFor = append(p.Abandoned, p.Waiting.Lines...), Batch{}, p.WaitsFor
+}
 
 // Forget drops the lines that wait, since their messages will be read again.
 func (p *Poster) Forget() { p.Waiting, p.WaitsFor = Batch{}, "" }
@@ -52,6 +54,7 @@ type saving struct {
 func (p *Poster) newSaving(b *Batch) *saving { return &saving{Poster: p, Batch: b} }
 
 // Save posts a batch behind the lines that wait, and returns the ids of the messages of which nothing is left.
+// After an error, all of the lines wait.
 func (p *Poster) Save(ctx context.Context, b *Batch) (saved []uint16, _ error) {
 	if waiting := min(len(p.Waiting.Lines), BatchBytes); waiting > 0 {
 		// The more there is to read again, the longer the node is spared.
@@ -59,6 +62,7 @@ func (p *Poster) Save(ctx context.Context, b *Batch) (saved []uint16, _ error) {
 	}
 	notes := Batch{Refused: b.Refused, Counts: b.Counts}
 	s := p.newSaving(p.Waiting.followedBy(b))
+	p.Waiting = Batch{Lines: s.Lines, Deliveries: s.Deliveries}
 	if s.notes = notes; len(notes.Refused) > 0 {
 		p.note(notes.Refused[0].Reason)
 	}

@@ -10,17 +10,20 @@ import (
 // A birth that the host has missed may have given the aliases other meanings. So after a gap, the values that have
 // only an alias wait for the next birth, which the host asks for, to show that it still names the same metric.
 
-// aliasDoubt says what becomes of them if no birth comes.
+// aliasDoubt says what becomes of such values.
 type aliasDoubt uint8
 
 const (
 	noDoubt aliasDoubt = iota
-	// With mayHaveMissedBirth they are saved, as nothing points to one. With seemsReborn they are refused.
-	mayHaveMissedBirth
-	seemsReborn
+	awaitsBirth
+	// With unconfirmed no birth has come in time, and they are set aside under their former names.
+	unconfirmed
 )
 
-var errAliasInDoubt = errors.New("a birth may have been missed, and no later one has given the alias the same name")
+var (
+	errAliasChanged     = errors.New("a birth may have been missed, and the next one has given the alias another name")
+	errAliasUnconfirmed = errors.New("doubtful name, kept in rejected_readings: a birth may have been missed, and none has followed to say what the aliases mean; let the edge node take NCMD, or restart it")
+)
 
 type doubts struct {
 	doubt    aliasDoubt
@@ -36,10 +39,10 @@ type doubtfulMetric struct {
 
 func (d *doubtfulMetric) size() int { return 200 + len(d.value.bytes) }
 
-func (n *edgeNode) doubt(how aliasDoubt) {
+func (n *edgeNode) doubt() {
 	n.isBorn = false
 	for _, device := range n.devices {
-		device.doubt = max(device.doubt, how)
+		device.doubt = max(device.doubt, awaitsBirth)
 	}
 }
 
@@ -59,7 +62,13 @@ func (h *sparkplugHost) confirmAliases(out *bridge.Batch, device *edgeDevice, bi
 	if len(device.doubtful) > 0 {
 		noteAliases(names, "", birth, 0)
 	}
-	h.endDoubt(out, device, func(d *doubtfulMetric) bool { return names[d.alias] == d.sensor })
+	h.endDoubt(out, device, noDoubt, func(c *metricContext, d *doubtfulMetric) {
+		if names[d.alias] == d.sensor {
+			h.takeMetric(c, d.sensor, &d.metric, 0)
+		} else {
+			c.refuse("", &d.metric, errAliasChanged)
+		}
+	})
 }
 
 func noteAliases(names map[uint64]string, prefix string, metrics []metric, depth int) {
@@ -74,27 +83,26 @@ func noteAliases(names map[uint64]string, prefix string, metrics []metric, depth
 	}
 }
 
-// giveUpOnBirth judges the values that wait without one.
+// giveUpOnBirth sets aside the values that wait for one.
 func (h *sparkplugHost) giveUpOnBirth(out *bridge.Batch, device *edgeDevice) {
 	if len(device.doubtful) == 0 {
 		return
 	}
-	stillHold := device.doubt != seemsReborn
-	if !stillHold {
-		device.aliases = nil
-	}
-	h.endDoubt(out, device, func(*doubtfulMetric) bool { return stillHold })
+	out.Record(device.doubtful[0].message.topic, nil, errAliasUnconfirmed)
+	h.endDoubt(out, device, unconfirmed, func(c *metricContext, d *doubtfulMetric) { h.setAside(*c, d.sensor, &d.metric, 0) })
 }
 
-func (h *sparkplugHost) endDoubt(out *bridge.Batch, device *edgeDevice, holds func(*doubtfulMetric) bool) {
+// setAside is takeMetric for one whose name is in doubt.
+func (h *sparkplugHost) setAside(c metricContext, name string, m *metric, depth int) {
+	c.isInDoubt = true
+	h.takeMetric(&c, name, m, depth)
+}
+
+func (h *sparkplugHost) endDoubt(out *bridge.Batch, device *edgeDevice, next aliasDoubt, take func(*metricContext, *doubtfulMetric)) {
 	waiting := device.doubtful
-	device.doubts = doubts{}
+	device.doubts = doubts{doubt: next}
 	for i := range waiting {
-		d, c := &waiting[i], &metricContext{message: waiting[i].message, out: out, device: device}
-		if h.heldBytes -= d.size(); holds(d) {
-			h.takeMetric(c, d.sensor, &d.metric, 0)
-		} else {
-			c.refuse("", &d.metric, errAliasInDoubt)
-		}
+		h.heldBytes -= waiting[i].size()
+		take(&metricContext{message: waiting[i].message, out: out, device: device}, &waiting[i])
 	}
 }

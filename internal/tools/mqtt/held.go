@@ -22,11 +22,15 @@ type heldNode struct {
 	since, lastHistory time.Time
 	// birthDue is how long the values whose aliases are in doubt wait.
 	birthDue time.Time
+	// hasHistory says that a historical value has come, and endsInHistory that no live one has followed.
+	hasHistory, endsInHistory bool
+	// isCut says that the node may have more history, which it sends after its next birth. isRecalled says that an earlier run held some of the lines.
+	isCut, isRecalled bool
 }
 
 type timedLine struct {
-	text  string
-	nanos int64
+	Text  string
+	Nanos int64
 }
 
 func (h *hold) holdBack(node *edgeNode) *heldNode {
@@ -44,14 +48,38 @@ func (h *hold) add(out *bridge.Batch, of *edgeSensor, lines []byte, nanos int64,
 		out.Lines = lines
 	case isHistorical:
 		// The history of a further outage is newer than some that are held.
-		for waiting := held.lines[of]; len(waiting) > 0 && waiting[0].nanos <= nanos; waiting = waiting[1:] {
-			lines, h.heldBytes, held.lines[of] = append(lines, waiting[0].text...), h.heldBytes-len(waiting[0].text), waiting[1:]
+		for waiting := held.lines[of]; len(waiting) > 0 && waiting[0].Nanos <= nanos; waiting = waiting[1:] {
+			lines, h.heldBytes, held.lines[of] = append(lines, waiting[0].Text...), h.heldBytes-len(waiting[0].Text), waiting[1:]
 		}
-		out.Lines, held.lastHistory = lines, time.Now()
+		out.Lines, held.lastHistory, held.hasHistory, held.endsInHistory = lines, time.Now(), true, true
 	default:
+		held.endsInHistory = false
 		line := timedLine{string(lines[len(out.Lines):]), nanos}
-		out.Lines, h.heldBytes, held.lines[of] = lines[:len(out.Lines)], h.heldBytes+len(line.text), append(held.lines[of], line)
+		out.Lines, h.heldBytes, held.lines[of] = lines[:len(out.Lines)], h.heldBytes+len(line.Text), append(held.lines[of], line)
 	}
+}
+
+// cut keeps the live values for the node's next birth, if its history was under way.
+func (held *heldNode) cut() {
+	if held.hasHistory && time.Since(held.lastHistory) <= historyPause {
+		held.isCut, held.since = true, time.Now()
+	}
+}
+
+// resume starts the wait again for a node that can go on with its history.
+func (held *heldNode) resume() {
+	if held.isCut {
+		held.since = time.Now()
+	}
+}
+
+func (h *hold) holdsRecalled() bool {
+	for _, held := range h.holding {
+		if held.isRecalled {
+			return true
+		}
+	}
+	return false
 }
 
 func (held *heldNode) awaitsBirth(node *edgeNode) bool {
@@ -63,12 +91,14 @@ func (held *heldNode) awaitsBirth(node *edgeNode) bool {
 	return false
 }
 
-// release passes on the lines that need wait no longer, or all of them. A device that has not followed its node's birth by then is stale.
+// release passes on the lines that need wait no longer, or all but those behind a history that was cut. A device that has not followed its node's birth by then is stale.
 func (h *sparkplugHost) release(out func() *bridge.Batch, all bool) {
-	all = all || h.heldBytes > holdBytes
+	isFull := h.heldBytes > holdBytes
 	for node, held := range h.holding {
 		switch {
-		case all || time.Since(held.since) > holdAtMost && len(held.lines) > 0:
+		case isFull, all && !held.isCut, time.Since(held.since) > holdAtMost && len(held.lines) > 0:
+		case held.isCut && len(held.lines) > 0:
+			continue
 		case held.awaitsBirth(node):
 			if !node.isBorn {
 				h.requestBirth(node)
@@ -85,7 +115,7 @@ func (h *sparkplugHost) release(out func() *bridge.Batch, all bool) {
 		for _, waiting := range held.lines {
 			b := out()
 			for _, line := range waiting {
-				b.Lines, h.heldBytes = append(b.Lines, line.text...), h.heldBytes-len(line.text)
+				b.Lines, h.heldBytes = append(b.Lines, line.Text...), h.heldBytes-len(line.Text)
 			}
 		}
 		delete(h.holding, node)

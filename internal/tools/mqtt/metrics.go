@@ -14,9 +14,18 @@ import (
 // metricContext is where some metrics come from, and where they go.
 type metricContext struct {
 	*message
-	out     *bridge.Batch
-	device  *edgeDevice
-	isBirth bool
+	out    *bridge.Batch
+	device *edgeDevice
+	// isInDoubt says that their names may be others.
+	isBirth, isInDoubt bool
+}
+
+// beginLine returns the batch's lines with the start of a further one.
+func (c *metricContext) beginLine() []byte {
+	if c.isInDoubt {
+		return append(bridge.MarkDoubtfulName(c.out.Lines), c.device.key...)
+	}
+	return append(c.out.Lines, c.device.key...)
 }
 
 func (c *metricContext) refuse(name string, m *metric, cause error) {
@@ -43,7 +52,9 @@ func (h *sparkplugHost) takeMetrics(c *metricContext, prefix string, outer *metr
 		case name == "" || !m.hasAlias:
 			areKnown = false
 			c.refuse("", m, fmt.Errorf("no birth has named the alias %d", m.alias))
-		case c.device.doubt != noDoubt:
+		case c.device.doubt == unconfirmed:
+			h.setAside(*c, name, m, depth)
+		case c.device.doubt == awaitsBirth:
 			h.awaitBirth(c, name, m)
 		default:
 			areKnown = h.takeMetric(c, name, m, depth) && areKnown
@@ -95,18 +106,18 @@ func (h *sparkplugHost) takeValue(c *metricContext, s *edgeSensor, m *metric, da
 	if hasValue && math.IsInf(m.float(), 0) {
 		hasValue, err = false, errors.New("the value is infinite, and is left out")
 	}
-	if dataType <= lastPlainType && (hasValue || status != "" || c.isBirth) {
+	if dataType <= lastPlainType && !c.isInDoubt && (hasValue || status != "" || c.isBirth) {
 		h.followStatus(c, s, m, nanos)
 	}
 	if hasValue {
-		line := bridge.AppendTag(bridge.AppendTag(append(c.out.Lines, c.device.key...), "sensor", s.name), "quality", status)
+		line := bridge.AppendTag(bridge.AppendTag(c.beginLine(), "sensor", s.name), "quality", status)
 		if line, err = m.appendValue(append(line, " value="...), dataType); err == nil {
 			h.add(c.out, s, line, nanos, m.isHistorical)
 			return nil
 		}
 	}
 	if status != "" {
-		h.add(c.out, s, bridge.AppendStatus(append(c.out.Lines, c.device.key...), s.name, status), nanos, m.isHistorical)
+		h.add(c.out, s, bridge.AppendStatus(c.beginLine(), s.name, status), nanos, m.isHistorical)
 	}
 	return err
 }

@@ -97,6 +97,8 @@ type subscriber struct {
 	flags string
 	// hasWorked says that the broker has taken the subscription once, so that a later refusal is no wrong setting.
 	hasWorked atomic.Bool
+	// hasUnsavedFile says that the file of what the last run did not save is still there.
+	hasUnsavedFile bool
 	// isOld says that the last connection spoke 3.1.1.
 	isOld bool
 	// inquiries counts the connections in a row that have ended while the broker was asked whether it is NATS.
@@ -125,16 +127,26 @@ func Run(ctx context.Context, config Config) (_ bridge.Counts, err error) {
 	if ctx.Err() != nil {
 		return bridge.Counts{}, nil
 	}
-	for lastFailure := ""; err == nil && ctx.Err() == nil; bridge.Pause(ctx, bridge.RetryPause) {
+	if err == nil {
+		err = s.keepServing(ctx)
+	}
+	return s.poster.Counts, err
+}
+
+// keepServing makes one connection after another, until ctx ends or a setting turns out to be wrong.
+func (s *subscriber) keepServing(ctx context.Context) (err error) {
+	var left []*parcel
+	for lastFailure := ""; ctx.Err() == nil; bridge.Pause(ctx, bridge.RetryPause) {
 		c, failure := s.connect(ctx)
 		if failure == nil {
 			if err = s.serve(ctx, c); err != nil || ctx.Err() != nil {
+				left = c.queue.abandon()
 				break
 			}
 			lastFailure, failure = "", c.failure()
 		}
 		if errors.As(failure, new(refusal)) && !s.hasWorked.Load() {
-			return s.poster.Counts, failure
+			return failure
 		}
 		if failure.Error() != lastFailure && ctx.Err() == nil {
 			s.Log.Warn("trying the broker again", "broker", s.Broker.Redacted(), "error", failure)
@@ -144,10 +156,15 @@ func Run(ctx context.Context, config Config) (_ bridge.Counts, err error) {
 	if err == nil && s.poster.WaitsFor != "" {
 		err = fmt.Errorf("stopped before all was saved: %s", s.poster.WaitsFor)
 	}
-	if err != nil && s.session != nil && s.host == nil {
-		err = fmt.Errorf("%w; the broker will send again what has QoS 1 and was not saved, to --client-id %s", err, s.ClientID)
+	switch isKept := s.host == nil || s.keepUnsaved(left); {
+	case !isKept:
+		return errors.Join(err, errors.New("what was not saved is lost, for want of a --state-dir"))
+	case err == nil:
+		return nil
+	case s.host != nil:
+		return fmt.Errorf("%w; the next run with this --state-dir will save the rest", err)
 	}
-	return s.poster.Counts, err
+	return fmt.Errorf("%w; the broker will send again what has QoS 1 and was not saved, to --client-id %s", err, s.ClientID)
 }
 
 // begin takes up where the last run ended.
@@ -179,7 +196,7 @@ func (s *subscriber) begin(ctx context.Context, destination ingest.Destination) 
 		}
 		s.host = newSparkplugHost(&s.Config, nil)
 		s.format, s.host.maxFuture = s.host, destination.MaxFuture
-		var stale bridge.Batch
+		stale := bridge.Batch{Lines: s.recallUnsaved()}
 		s.host.recall(s.session, s.topics, &stale)
 		s.session.write(s.host.roster(true, true))
 		_, err := s.poster.Save(ctx, &stale)
@@ -234,6 +251,7 @@ func (s *subscriber) saveNext(ctx context.Context, c *connection, isStopping boo
 	}
 	s.session.write(c.queue.roster(s.poster.WaitsFor == ""))
 	s.session.write(c.queue.memoryFiles(false))
+	endsRecalled := s.hasUnsavedFile && !c.queue.holdsRecalled()
 	if b == nil && !open {
 		return true, nil
 	}
@@ -249,6 +267,8 @@ func (s *subscriber) saveNext(ctx context.Context, c *connection, isStopping boo
 	}
 	if c.acknowledge(saved); s.poster.WaitsFor != "" {
 		b.unkept = nil
+	} else if endsRecalled {
+		s.dropUnsaved()
 	}
 	s.session.write(c.queue.noteSaved(b.unkept, false))
 	if c.isSubscribed.Load() {

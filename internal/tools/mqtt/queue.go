@@ -312,6 +312,21 @@ func (q *queue) roster(allSaved bool) map[string][]byte {
 	return q.host.roster(allSaved, len(q.batches) == 0)
 }
 
+// holdsRecalled reports whether lines of an earlier run may be held, or be in a batch that has not been taken.
+func (q *queue) holdsRecalled() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.batches) > 0 || q.host.holdsRecalled()
+}
+
+// abandon closes the queue, and returns the batches that are left.
+func (q *queue) abandon() []*parcel {
+	q.close(false)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.batches
+}
+
 func (q *queue) exchangeClaims(shared []claims.Claim) []claims.Claim {
 	q.mu.Lock()
 	defer q.mu.Unlock()

@@ -94,6 +94,6 @@ func (h *sparkplugHost) recall(from *session, t *topics, out *bridge.Batch) {
 			}
 		}
 		h.buryNode(out, node)
-		node.doubt(seemsReborn)
+		node.doubt()
 	}
 }

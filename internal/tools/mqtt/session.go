@@ -19,7 +19,7 @@ import (
 
 const sessionFile, stateVersion = "session", 1
 
-// session is what a subscriber remembers of its session at one broker, in a folder that it locks. No reading is kept there.
+// session is what a subscriber remembers of its session at one broker, in a folder that it locks. Only Sparkplug keeps readings there: see unsaved.go.
 // It belongs to Run's goroutine.
 type session struct {
 	ClientID string

@@ -76,6 +76,9 @@ func (h *sparkplugHost) connect(publish func(*paho.Publish)) {
 	for _, node := range h.nodes {
 		node.lastRequested = time.Time{}
 	}
+	for _, held := range h.holding {
+		held.resume()
+	}
 }
 
 // disconnect marks all sensors as stale, since a death would go unseen.
@@ -87,7 +90,10 @@ func (h *sparkplugHost) disconnect(out func() *bridge.Batch, isLost bool) {
 			out().Record(node.topic("NDATA"), nil, errors.New("a gap: the connection to the broker was lost, and with it any messages that were under way"))
 		}
 		h.buryNode(out(), node)
-		node.doubt(mayHaveMissedBirth)
+		node.doubt()
+	}
+	for _, held := range h.holding {
+		held.cut()
 	}
 	h.release(out, true)
 }
@@ -193,19 +199,15 @@ func (h *sparkplugHost) checkSequence(c *metricContext) {
 	missed := (p.seq - node.next) % 256
 	c.out.Counts.Missed += int64(missed)
 	c.out.Record(c.topic, nil, fmt.Errorf("a gap: %d messages of the edge node are missing before the one with the sequence number %d", missed, p.seq))
-	// A node's birth starts the numbers again from its own 0, and anything may have happened while the host was away.
-	const longGap = 32
-	if p.seq < node.next && p.seq > 0 && missed >= longGap || node.isStale {
-		node.doubt(seemsReborn)
-	} else {
-		node.doubt(mayHaveMissedBirth)
-	}
+	node.doubt()
 }
 
 func (h *sparkplugHost) takeBirth(c *metricContext) (isKnown bool) {
 	p, device := &h.payload, c.device
 	h.confirmAliases(c.out, device, p.metrics)
-	h.holdBack(device.node).lastHistory = time.Now()
+	held := h.holdBack(device.node)
+	held.resume()
+	held.lastHistory, held.isCut = time.Now(), false
 	for _, s := range device.sensors {
 		s.InBirth = false
 	}
@@ -227,6 +229,9 @@ func (h *sparkplugHost) takeNodeDeath(c *metricContext) {
 		return
 	} else if !node.isBorn && !node.isDead {
 		h.requestBirth(node)
+	}
+	if held := h.holding[node]; held != nil && held.endsInHistory {
+		held.cut()
 	}
 	for _, device := range node.devices {
 		h.takeDeath(c, device)

@@ -88,10 +88,10 @@ func TestThePrimaryHostAsksForBirthsAndCountsGaps(t *testing.T) {
 			edge.Send("spBv1.0/g/"+m[0], m[1])
 		}
 		expect("spBv1.0/g/NCMD/m", "Node Control/Rebirth")
-		r.await(everything, "g/m/m c 0 1", "g/m/m c 1 2", "g/m/m c.quality 1e-06 '192'", "g/n/d a 1 10", "g/n/d a 2 -11", "g/n/d a 3 12",
+		r.await(everything, "g/m/m c 0 1", "g/m/m c 1 doubtful name:2", "g/m/m c.quality 1e-06 '192'", "g/n/d a 1 10", "g/n/d a 2 -11", "g/n/d a 3 12",
 			"g/n/d a.quality 1.000001 '192'", "g/n/d a.quality 5.000001 'STALE'", "g/n/d a.quality 6.000001 '192'", "g/n/d a.quality 6.000002 'STALE'",
 			"g/n/d b 1 20", "g/n/d b 3 21", "g/n/d b 4 22", "g/n/d b.quality 1.000001 '192'", "g/n/d b.quality 5.000001 'STALE'")
-		r.awaitRefused("no birth has named the alias 1 | alias 1 at 1710324000000 ms: 5", "a gap: 3 messages")
+		r.awaitRefused("no birth has named the alias 1 | alias 1 at 1710324000000 ms: 5", "a gap: 3 messages", "none has followed")
 
 		if _, err := edge.Publish(t.Context(), &paho.Publish{Topic: "spBv1.0/STATE/scada", Payload: []byte(`{"online":false,"timestamp":1}`), QoS: 1, Retain: true}); err != nil {
 			t.Fatal(err)

@@ -88,7 +88,7 @@ func (h *sparkplugHost) followStatus(c *metricContext, s *edgeSensor, m *metric,
 
 // isLive reports whether a metric says how its sensor is now.
 func (c *metricContext) isLive(m *metric) bool {
-	return !m.isHistorical && !c.retained && !c.device.isDead
+	return !m.isHistorical && !c.retained && !c.device.isDead && !c.isInDoubt
 }
 
 // markBefore lets a status hold from a metric's time, unless that is 0 or the sensor has a newer one.

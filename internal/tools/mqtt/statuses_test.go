@@ -110,16 +110,23 @@ func TestASensorsNewestStatusIsWhatItsNodeLastSaid(t *testing.T) {
 }
 
 func TestAnAliasIsNotTrustedAcrossABirthThatWasMissed(t *testing.T) {
-	for answers, want := range map[bool]string{true: "1i 9i 1", false: "1i 1i 2"} {
-		r := newHostRig()
-		r.send("NBIRTH/n", payloadOf(0, 7, integer("a", 1, 1), integer("b", 2, 1)))
-		r.send("NDATA/n", payloadOf(2, 1, aliased(1, 9), aliased(2, 9)))
-		if answers {
-			r.send("NBIRTH/n", payloadOf(3, 0, valueOf("other", 1, 3, ""), valueOf("b", 2, 3, "")))
-		}
-		r.save()
-		if got := fmt.Sprint(r.newest["a"], " ", r.newest["b"], " ", r.out.Counts.Refused); got != want || r.heldBytes != 0 {
-			t.Errorf("got %s, want %s", got, want)
+	for answers, want := range map[bool]string{true: "1i 9i 1 0", false: "1i 1i 0 3"} {
+		// The sequence has started again, or has only a short gap.
+		for _, seq := range []int{1, 9} {
+			r := newHostRig()
+			r.send("NBIRTH/n", payloadOf(0, 7, integer("a", 1, 1), integer("b", 2, 1)))
+			r.send("NDATA/n", payloadOf(2, seq, aliased(1, 9), aliased(2, 9)))
+			if answers {
+				r.send("NBIRTH/n", payloadOf(3, 0, valueOf("other", 1, 3, ""), valueOf("b", 2, 3, "")))
+			} else {
+				r.release(func() *bridge.Batch { return &r.out }, true)
+				r.send("NDATA/n", payloadOf(3, seq+1, aliased(1, 8)))
+			}
+			aside := strings.Count("\n"+string(r.out.Lines), "\n readings")
+			r.save()
+			if got := fmt.Sprint(r.newest["a"], " ", r.newest["b"], " ", r.out.Counts.Refused, " ", aside); got != want || r.heldBytes != 0 {
+				t.Errorf("got %s, want %s", got, want)
+			}
 		}
 	}
 }
