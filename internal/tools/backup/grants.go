@@ -48,8 +48,7 @@ func (m *Manifest) presentAccess(cluster []client.Definition) []client.Definitio
 // Those showed a limited user the rows of their own plants, and would show all.
 func checkPlantsKept(before, needed []client.Definition) error {
 	isByDevice := func(d client.Definition) bool {
-		table := readTable(d.Statement)
-		return d.Kind != client.RowTable || slices.Equal(table.key[:min(len(table.key), 3)], []string{"plant", "line", "device"})
+		return d.Kind != client.RowTable || readTable(d.Statement).hasDeviceKey()
 	}
 	for _, table := range needed {
 		wasByDevice := slices.ContainsFunc(before, func(d client.Definition) bool { return isTable(d) && d.Name == table.Name && isByDevice(d) })

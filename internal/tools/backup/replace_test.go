@@ -83,7 +83,7 @@ func TestNoGrantOpensASmallTableThatIsRestoredOverOneByDevice(t *testing.T) {
 	t.Parallel()
 	c := nodetest.Start(t, 1)
 	connection := c.Connect(0)
-	mustRun(t, connection, "CREATE TABLE costs (plant text, line text, device text, id int PRIMARY KEY)", "INSERT INTO costs VALUES ('other', 'l', 'd', 1)")
+	mustRun(t, connection, "CREATE TABLE costs (plant text, line int, device text, id int, PRIMARY KEY (plant, line, device, id))", "INSERT INTO costs VALUES ('other', 1, 'd', 1)")
 	dir := backUp(t, c)
 	mustRun(t, connection, "DROP TABLE costs", "CREATE TABLE costs (plant text, line text, device text, id int, PRIMARY KEY (plant, line, device, id))", "CREATE VIEW ids AS SELECT id FROM costs")
 	for _, relation := range []string{"costs", "ids"} {
