@@ -6,16 +6,16 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
 
 // lapse ends every lease, as the meta range's leader does for a node that has stood still.
 func lapse(t *testing.T, c *sqltest.Cluster) {
-	for key := range c.Catalog().Pending {
-		if err := c.Engine.Settle(t.Context(), key); err != nil {
-			t.Error(err)
-		}
-	}
+	noError(t, c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
+		c.Pending = nil
+		return nil
+	}))
 }
 
 func TestAWriteThatOutlastsItsAdvisoryLockSavesNothing(t *testing.T) {

@@ -45,6 +45,8 @@ type appender struct {
 	held map[keys.Key]bool
 	// overtaken says that a deletion after its Since may have been of their readings.
 	overtaken bool
+	// copies has those of its readings that it skips for its Guard.
+	copies map[readingID]bool
 	// revealing says that the current Write is one of a Reveal's, and met has what all those have done.
 	revealing bool
 	met       []metDevice
@@ -198,7 +200,7 @@ func (a *appender) appendTo(sensor group.Sensor, times []int64, values []float64
 func (a *appender) end() {
 	a.leaveGroup()
 	if a.held, a.overtaken = nil, false; !a.revealing {
-		a.met = nil
+		a.met, a.copies = nil, nil
 	}
 	a.finder.Release()
 	a.archiver.Flush()

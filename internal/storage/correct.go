@@ -240,6 +240,10 @@ func (a *appender) addToLayer(s correctedSensor, sensor group.Sensor, count int,
 	times, values := a.runs.Times[:count], a.runs.Values[:count]
 	layer, taken, most := 0, 0, a.maxLayers()
 	for i, time := range times {
+		if a.isCopy(s, time) {
+			skip(i)
+			continue
+		}
 		if time > after && layer == 0 {
 			layer = a.chooseLayer(s, time)
 		}

@@ -23,6 +23,9 @@ import (
 // findHeld lists the devices that the current Write must leave alone.
 func (a *appender) findHeld(stamp topology.Stamp) error {
 	e := &a.envelope
+	if e.Guard.IsPast(stamp) {
+		return a.holdAll()
+	}
 	if !e.Whole || e.Checked == 0 && !slices.ContainsFunc(a.r.tables, keyspace.IsLayerTable) {
 		return nil
 	}
@@ -48,6 +51,14 @@ func (a *appender) findHeld(stamp topology.Stamp) error {
 		}
 		return a.waitsForDelete(named.Device, s, stamp)
 	})
+}
+
+// holdAll leaves every device of the current Write alone, for good.
+func (a *appender) holdAll() error {
+	e, always := &a.envelope, func() (bool, error) { return true, nil }
+	a.overtaken = true
+	named := a.holdNamed(e.Replaced, func(correctedSensor, command.SensorTombstones) (bool, error) { return true, nil })
+	return cmp.Or(named, a.holdWhere(e.Late, false, always), a.holdWhere(e.Append, false, always))
 }
 
 func (a *appender) holdNamed(deletes [][]byte, isHeld func(correctedSensor, command.SensorTombstones) (bool, error)) error {
@@ -159,6 +170,7 @@ func (a *appender) isRunHeld(stamp topology.Stamp) (bool, error) {
 		newest = first[0].To
 	}
 	left := a.newestLeft(s)
+	a.findCopies(s, stamp, left)
 	if a.envelope.Checked != 0 && times[0] <= left {
 		return true, nil
 	}

@@ -106,6 +106,7 @@ func (s *readingStream) planRound(ctx context.Context, snapshot backend.Snapshot
 	if err != nil {
 		return nil, err
 	}
+	b.terms.Guard = s.guard()
 	inTurn(b.task, func() { b.decide(rules{tables: snapshot.Catalog, backfills: s.backfills}, sorted, verdicts) })
 	switch {
 	case s.doubtful:

@@ -17,11 +17,20 @@ import (
 
 // appendTerms returns the terms of readings that are sent with no check.
 func (s *readingStream) appendTerms(tables *catalog.Catalog) command.Terms {
-	terms := command.Terms{Since: s.since, Whole: true, Notes: true, Fixed: tables.ClusterVersion >= version.V7}
+	terms := command.Terms{Since: s.since, Whole: true, Notes: true, Fixed: tables.ClusterVersion >= version.V7, Guard: s.guard()}
 	if slices.ContainsFunc(s.tables, func(id catalog.TableID) bool { return storesLate(tables, id) }) {
 		terms.Checked = command.Unchecked
 	}
 	return terms
+}
+
+// guard returns that of the commands which are about to be sent.
+func (s *readingStream) guard() command.Guard {
+	newest := s.writer.asker.NewestCatalog()
+	if newest.ClusterVersion < version.V8 {
+		return command.Guard{}
+	}
+	return command.Guard{Latest: s.options.By.LeasedThrough(newest), Arrived: s.options.Undated}
 }
 
 func storesLate(tables *catalog.Catalog, id catalog.TableID) bool {

@@ -3,6 +3,7 @@ package readings
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sort"
 	"time"
@@ -83,6 +84,10 @@ func (s *readingStream) Write(ctx context.Context, readings []backend.Reading) (
 
 // explain keeps an error from denying what the stream may have saved.
 func (s *readingStream) explain(err error) error {
+	if errors.Is(err, errHeld) {
+		// Ranges answer so too once a lease has run out.
+		err = cmp.Or(s.options.By.CheckClaims(s.writer.asker.NewestCatalog()), err)
+	}
 	if err != nil && (s.highest != 0 || s.doubtful) {
 		return ask.Unknown("only some of the readings are known to be saved", err)
 	}
@@ -207,6 +212,7 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 func (s *readingStream) appendWaves(ctx context.Context, snapshot backend.Snapshot, all *appends, isGuarded bool, rejected []rejectedReading) (_ []rejectedReading, err error) {
 	for rest, hold := all.readings, s.window(snapshot.Catalog); len(rest) > 0 && err == nil; hold, isGuarded = 0, false {
 		wave := appends{task: all.task, terms: all.terms, small: all.small, returnsRefused: all.returnsRefused}
+		wave.terms.Guard = s.guard()
 		if wave.readings, rest = rest, nil; !all.small {
 			wave.readings, rest = asSaved.firstChunks(wave.readings)
 		}
@@ -214,7 +220,10 @@ func (s *readingStream) appendWaves(ctx context.Context, snapshot backend.Snapsh
 			wave.terms.Checked = command.Unchecked
 		}
 		job := s.job(&wave, snapshot.Stamp)
-		job.Hold = hold
+		// A window would pass a lease on to the writes that it merges.
+		if wave.terms.Guard.Latest == 0 {
+			job.Hold = hold
+		}
 		if err := s.do(ctx, job, spanOf(wave.readings)); err != nil {
 			return nil, err
 		}

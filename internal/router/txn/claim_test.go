@@ -2,41 +2,85 @@ package txn_test
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
-const bookOnce = "BEGIN; SELECT pg_advisory_xact_lock(1); INSERT INTO a VALUES ('p', 'l', 'x', 1); COMMIT"
+// A commit of few rows goes by its lock's lease, and one of many by its fence.
+const fewRows, manyRows = 1, 1500
 
-func TestACommitThatStallsPastItsAdvisoryLockIsNotSaved(t *testing.T) {
-	c := openAccounts(t, "p")
-	n := c.Node(0)
-	err := overtaken(t, c, bookOnce, func() {
-		reaper := sql.NewEngine(sql.Config{Reader: n.Router(), Writer: n.Router(), Schema: n.Meta()})
-		for key := range n.Meta().Catalog().Pending {
-			if err := reaper.Settle(t.Context(), key); err != nil {
-				t.Error(err)
-			}
-		}
-	})
-	if !sqlstate.Is(err, pgerrcode.LockNotAvailable) {
-		t.Errorf("got %v", err)
-	}
-	c.Await(0, "1", "SELECT count(*) FROM a")
+func underLock(rows int) string {
+	return fmt.Sprintf("BEGIN; SELECT pg_advisory_xact_lock(1); INSERT INTO a SELECT 'p', 'l', 'x' || i, 1 FROM generate_series(1, %d) i; COMMIT", rows)
 }
 
-// undecided is a Writer that holds back a commit of a client, and says that it does not know its outcome.
+// endLocks takes their holders for dead, and lets no renewal count.
+func endLocks(t *testing.T, c *nodetest.Cluster) {
+	n := c.Node(0)
+	through := topology.Stamp(0)
+	err := n.Meta().ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
+		for key, entry := range c.Pending {
+			// Only a lease that is there gets renewed.
+			unleased := *entry
+			through, unleased.Through = max(through, entry.Through), 0
+			c.SetPending(key, &unleased)
+		}
+		return nil
+	})
+	c.Await(0, "t", fmt.Sprint("SELECT shoal.stamp() > ", through))
+	reaper := sql.NewEngine(sql.Config{Reader: n.Router(), Writer: n.Router(), Schema: n.Meta()})
+	for key := range n.Meta().Catalog().Pending {
+		if err == nil {
+			err = reaper.Settle(t.Context(), key)
+		}
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACommitThatStallsPastItsAdvisoryLockIsNotSaved(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	for _, rows := range []int{fewRows, manyRows} {
+		t.Run(fmt.Sprint(rows), func(t *testing.T) {
+			t.Parallel()
+			c := openAccounts(t, "p")
+			err := overtaken(t, c, underLock(rows), func() {
+				endLocks(t, c)
+				c.Await(0, "1", "SELECT count(*) FROM a")
+			})
+			if !sqlstate.Is(err, pgerrcode.LockNotAvailable) {
+				t.Errorf("got %v", err)
+			}
+			c.Await(0, "1", "SELECT count(*) FROM a")
+		})
+	}
+}
+
+// undecided is a Writer that holds back a client's write, and says that it does not know its outcome.
 type undecided struct {
 	backend.Writer
-	held []backend.Mutation
+	schema backend.Schema
+	held   []backend.Mutation
+	by     backend.Author
+	leased topology.Stamp
+}
+
+func (u *undecided) hold(by backend.Author) error {
+	u.by, u.leased = backend.Author{Claims: by.Claims}, by.LeasedThrough(u.schema.Catalog())
+	return sqlstate.Errorf(sqlstate.OutcomeUnknown, "its range is slow")
 }
 
 func (u *undecided) Save(ctx context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
@@ -44,24 +88,41 @@ func (u *undecided) Save(ctx context.Context, mutations []backend.Mutation, by b
 		return u.Writer.Save(ctx, mutations, by)
 	}
 	u.held = mutations
-	return 0, sqlstate.Errorf(sqlstate.OutcomeUnknown, "its range is slow")
+	return 0, u.hold(by)
 }
 
-func TestACommitInDoubtCannotFollowTheNextHolderOfItsAdvisoryLock(t *testing.T) {
-	c := openAccounts(t, "p")
-	n := c.Node(0)
-	slow := &undecided{Writer: n.Router()}
-	s, err := sql.NewEngine(sql.Config{Reader: n.Router(), Writer: slow, Schema: n.Meta()}).NewSession(c.Connect(0).Config().User, nil)
-	if err != nil {
-		t.Fatal(err)
+func (u *undecided) WriteReadings(_ context.Context, _ []backend.Reading, options backend.WriteOptions) ([]backend.Rejection, error) {
+	return nil, u.hold(options.By)
+}
+
+func TestAWriteInDoubtCannotFollowTheNextHolderOfItsAdvisoryLock(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	const readings = "BEGIN; SELECT pg_advisory_xact_lock(1); INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1); COMMIT"
+	for name, text := range map[string]string{"rows": underLock(manyRows), "readings": readings} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := openAccounts(t, "p")
+			n := c.Node(0)
+			slow := &undecided{Writer: n.Router(), schema: n.Meta()}
+			s, err := sql.NewEngine(sql.Config{Reader: n.Router(), Writer: slow, Schema: n.Meta()}).NewSession(c.Connect(0).Config().User, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer s.Close()
+			if err := s.Run(t.Context(), text, &sqltest.Sink{}); !sqlstate.Is(err, sqlstate.OutcomeUnknown) || slow.leased == 0 {
+				t.Fatalf("got %v, under a lease up to %d", err, slow.leased)
+			}
+			c.Await(0, "t", "SELECT pg_try_advisory_xact_lock(1)")
+			if now, err := n.Router().Snapshot(t.Context()); err != nil || now.Stamp < slow.leased {
+				t.Errorf("the lock passed on by %d, with a write on its way until %d: %v", now.Stamp, slow.leased, err)
+			}
+			// It was admitted before the lock ended.
+			slow.by.Claims[0].Since = math.MaxUint64
+			if _, err := n.Router().Save(t.Context(), slow.held, slow.by); slow.held != nil && !sqlstate.Is(err, pgerrcode.LockNotAvailable) {
+				t.Errorf("after another session had its lock, the commit gave %v", err)
+			}
+			c.Await(0, "1", "SELECT count(*) FROM a")
+		})
 	}
-	defer s.Close()
-	if err := s.Run(t.Context(), bookOnce, &sqltest.Sink{}); !sqlstate.Is(err, sqlstate.OutcomeUnknown) {
-		t.Fatalf("got %v", err)
-	}
-	c.Await(0, "t", "SELECT pg_try_advisory_xact_lock(1)")
-	if err := n.Router().Commit(t.Context(), slow.held); err == nil {
-		t.Error("the commit took effect after another session had its lock")
-	}
-	c.Await(0, "1", "SELECT count(*) FROM a")
 }

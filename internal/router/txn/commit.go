@@ -69,8 +69,13 @@ type commit struct {
 	// step is the prelude's, until it has run.
 	step func() error
 	by   backend.Author
+	// fenced has the claims whose fences end the caller's list.
+	fenced []backend.Claim
 	// admitted is the version of the catalog in which the tables were last checked.
 	admitted uint64
+	// guard is that of the next command that decides, and lookHolds how far ahead the next one ends.
+	guard     command.Guard
+	lookHolds topology.Stamp
 }
 
 // Save applies all the mutations or none, as backend.Writer describes.
@@ -88,7 +93,8 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 		return 0, err
 	}
 	defer ticket.Leave(0)
-	c, size := newCommit(cpu.From(ctx), co, mutations)
+	fenced := co.fencesFor(mutations, after, by)
+	c, size := newCommit(cpu.From(ctx), co, withFences(mutations, fenced))
 	if size > maxCommitBytes {
 		return 0, sqlstate.Errorf(sqlstate.PastLimit, "the transaction changes %d MiB of rows, and the limit is %d MiB", size>>20, maxCommitBytes>>20)
 	}
@@ -97,17 +103,16 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	}
 	request := backend.TimesheetOf(ctx)
 	ctx = deadline.WithArrival(ctx, co.scheduler, c.patient)
-	c.floor, c.step, c.by = after.Stamp, after.Step, by
+	c.floor, c.step, c.by, c.fenced = after.Stamp, after.Step, by, fenced
 	if err := c.begin(ctx, request); err != nil {
 		return 0, err
 	}
-	if err := by.CheckWanted(c.floor); err != nil {
-		return 0, err
-	}
+	c.keepToLeases()
 	// A large commit's deadline is its own, but its rank is its request's.
 	c.tickets = &cmp.Or(request, backend.TimesheetOf(ctx)).Tickets
 	c.takeTicket(ctx)
 	stamp, err := c.attempt(ctx)
+	err = c.blameClaims(err)
 	c.keepOrLeave(err)
 	if err == nil {
 		request.EndContest()
@@ -230,6 +235,7 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 		if !errors.Is(err, errRestart) {
 			return stamp, err
 		}
+		c.noteRestart()
 	}
 	return 0, sqlstate.Errorf(sqlstate.Conflict, "could not commit, because other transactions kept changing the same rows")
 }
@@ -245,7 +251,10 @@ func (c *commit) log(ctx context.Context, work *Changes) (doubtful bool, err err
 }
 
 func (c *commit) inOneRange(ctx context.Context) (topology.Stamp, error) {
-	work := Changes{Change: command.Change{Kind: command.Commit, Request: c.request, Catalog: c.admitted}, Rows: c.rows, whole: true}
+	if err := c.lookAtSender(); err != nil {
+		return 0, err
+	}
+	work := Changes{Change: command.Change{Kind: command.Commit, Request: c.request, Catalog: c.admitted, Guard: c.guard}, Rows: c.rows, whole: true}
 	doubtful, err := c.log(ctx, &work)
 	if work.decision.Outcome == command.Committed {
 		return work.decision.Stamp, nil
@@ -291,10 +300,16 @@ func (c *commit) conflictError(conflicts []backend.Conflict) error {
 func (c *commit) slow() bool { return c.large || c.step != nil }
 
 func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
+	if err := c.by.CheckWanted(c.floor); err != nil {
+		return 0, err
+	}
 	c.parts = parts{{c.request, keys.Point(c.request.Anchor)}}
 	err := c.prepare(ctx)
 	if err == nil && c.step != nil {
 		err = c.takeStep(ctx)
+	}
+	if err == nil {
+		err = c.lookAtSender()
 	}
 	if err != nil {
 		// Nobody else proposes to commit, so the intents are dead even if they stay.
@@ -324,7 +339,9 @@ func (c *commit) decide(ctx context.Context) (decision command.Decision, doubtfu
 	if len(c.parts) > 1 {
 		return c.decideParts(ctx)
 	}
-	return c.coordinator.decide(ctx, c.request, command.Committed, c.floor)
+	decision, doubtful, err = c.coordinator.propose(ctx, command.Change{Request: c.request, Decision: command.Decision{Outcome: command.Committed}, Guard: c.guard}, c.floor)
+	c.floor = max(c.floor, decision.Stamp)
+	return decision, doubtful, err
 }
 
 // takeStep runs the prelude's step, and raises the floor past what that did.

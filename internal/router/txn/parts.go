@@ -55,6 +55,7 @@ func (c *commit) addPart(span keys.Span) command.Request {
 type poll struct {
 	parts    parts
 	proposal command.Decision
+	guard    command.Guard
 	// agreed counts the records that now have the proposed outcome, and highest is the highest of their stamps.
 	agreed  int
 	highest topology.Stamp
@@ -68,7 +69,7 @@ func (p *poll) First(from keys.Key) keys.Key {
 }
 
 func (p *poll) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
-	change := command.Change{Kind: command.Decide, Request: p.parts[p.parts.position(within.Start)].request, Decision: p.proposal, Limit: resolveRows}
+	change := command.Change{Kind: command.Decide, Request: p.parts[p.parts.position(within.Start)].request, Decision: p.proposal, Limit: resolveRows, Guard: p.guard}
 	return change.Encode(dst), keys.Point(within.Start), 0
 }
 
@@ -85,11 +86,11 @@ func (p *poll) Applied(_ keys.Span, result *command.Result, _ topology.Stamp) er
 
 // pollParts reports whether all parts took a proposal, and the highest stamp of their records.
 func (c *commit) pollParts(ctx context.Context, proposal command.Decision) (agreed bool, highest topology.Stamp, err error) {
-	work, large := poll{parts: c.parts, proposal: proposal}, waitsForSlowLeaders(ctx)
+	work, large := poll{parts: c.parts, proposal: proposal, guard: c.guard}, waitsForSlowLeaders(ctx)
 	j := gather.Write{Commands: &work, Floor: c.floor, Urgent: true, Interim: proposal.Outcome == command.Confirmed, Large: large, Bulk: large}
 	err = c.coordinator.asker.Write(ctx, &j, keys.Span{Start: c.parts[0].request.Anchor, End: c.parts[len(c.parts)-1].request.Anchor.Next()})
 	if errors.Is(err, errDissent) {
-		err = nil
+		c.floor, err = max(c.floor, j.Highest), nil
 	}
 	return work.agreed == len(c.parts), work.highest, err
 }
@@ -98,7 +99,11 @@ func (c *commit) pollParts(ctx context.Context, proposal command.Decision) (agre
 // an error, doubtful says whether the attempt may commit all the same.
 func (c *commit) decideParts(ctx context.Context) (decision command.Decision, doubtful bool, err error) {
 	ready, stamp, err := c.pollParts(ctx, command.Decision{Outcome: command.Ready})
-	if !ready {
+	if ready {
+		// Readers put a ready commit off for as long as its node stands still.
+		err = c.by.CheckWanted(0)
+	}
+	if !ready || err != nil {
 		// Nobody proposes to commit what no part has confirmed.
 		return command.Decision{Outcome: command.Aborted}, false, err
 	}

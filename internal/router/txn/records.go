@@ -40,16 +40,22 @@ func waitsForSlowLeaders(ctx context.Context) bool {
 // was. Its Stamp is then, and if it is Aborted, that of the entry which found it. With an
 // error, doubtful says whether the proposal may take effect all the same.
 func (co *Coordinator) decide(ctx context.Context, request command.Request, outcome command.Outcome, floor topology.Stamp) (decision command.Decision, doubtful bool, err error) {
-	work := broadcast{Change: command.Change{Kind: command.Decide, Request: request, Decision: command.Decision{Outcome: outcome}, Limit: resolveRows}}
+	return co.propose(ctx, command.Change{Request: request, Decision: command.Decision{Outcome: outcome}}, floor)
+}
+
+// propose is decide for the Request, Decision and Guard of a command.
+func (co *Coordinator) propose(ctx context.Context, change command.Change, floor topology.Stamp) (decision command.Decision, doubtful bool, err error) {
+	change.Kind, change.Limit = command.Decide, resolveRows
+	work := broadcast{Change: change}
 	large := waitsForSlowLeaders(ctx)
 	j := gather.Write{Commands: &work, Floor: floor, Urgent: true, Large: large, Bulk: large}
-	if err := co.asker.Write(ctx, &j, keys.Point(request.Anchor)); err != nil {
+	if err := co.asker.Write(ctx, &j, keys.Point(change.Request.Anchor)); err != nil {
 		return command.Decision{}, j.Doubtful, err
 	}
 	if decision = work.last.Decision; decision.Outcome == command.Committed || decision.Outcome.Pending() {
 		return decision, false, nil
 	}
-	if outcome == command.Committed && j.Doubtful && work.last.Status == command.Expired {
+	if change.Decision.Outcome == command.Committed && j.Doubtful && work.last.Status == command.Expired {
 		// An earlier copy may have committed, and its record may have been released since.
 		return command.Decision{}, true, errRecordGone
 	}

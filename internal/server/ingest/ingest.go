@@ -81,6 +81,14 @@ func (p *Post) Author() backend.Author {
 	return backend.Author{Named: p.Snapshot.Catalog, Deadline: p.Deadline, Sender: p.Connection}
 }
 
+// undated is WriteOptions.Undated. Nothing but a deadline tells a new post from one that a proxy has held back.
+func (p *Post) undated() int64 {
+	if p.Deadline != 0 {
+		return 0
+	}
+	return p.Snapshot.Now
+}
+
 // Save decodes whole entries, and writes their readings. After an error, some of the readings may be saved.
 func (s *Saver) Save(ctx context.Context, p *Post, decoder *lineproto.Decoder, text []byte) error {
 	s.absences.update(p.Tables)
@@ -103,7 +111,7 @@ func (s *Saver) write(ctx context.Context, p *Post, pieces iter.Seq[*lineproto.B
 	// Gateways that flush together then queue behind each other, and not ahead of queries.
 	_ = p.Task.Enter() // If the sender has gone, the pieces end early.
 	var stream backend.ReadingStream
-	untimedBefore, options := p.Untimed, backend.WriteOptions{By: p.Author(), Since: p.Snapshot.Stamp, Turn: p.Turn, WithStatuses: true}
+	untimedBefore, options := p.Untimed, backend.WriteOptions{By: p.Author(), Since: p.Snapshot.Stamp, Undated: p.undated(), Turn: p.Turn, WithStatuses: true}
 	isKeptBySender := p.Forbidden || p.Deferred > 0
 	for piece := range pieces {
 		var rejections []backend.Rejection

@@ -3,7 +3,6 @@ package commit
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -11,10 +10,12 @@ import (
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
-// No write outlasts the claims of its session. An edit of the catalog checks them in the version that it follows. A commit of rows
-// expects each claim to have no verdict, and a claim that lapses, or is given up while a write is in doubt, first gets one.
+// No write outlasts the claims of its session. An edit of the catalog checks them in the version that it follows. Other writes take
+// effect only within a lease on the cluster clock, or else expect each claim to have no verdict. A claim that lapses, or is given up
+// while a write is in doubt, passes on only once its lease has run out and it has a verdict.
 
 // Claim is a subject that one session has to itself, under a lease like a transaction's. The zero value has none.
 type Claim struct {
@@ -37,11 +38,17 @@ func (e *Committer) Take(ctx context.Context, claim *Claim, subject catalog.Subj
 				return errClaimed
 			}
 			claim.Since = c.Version + 1
-			return e.record(&claim.work, c, func(p *catalog.Pending) { p.Subjects = subjects })
+			err := e.record(&claim.work, c, func(p *catalog.Pending) { p.Subjects = subjects })
+			if err != nil || c.ClusterVersion < version.V8 {
+				return err
+			}
+			return e.extendLease(attempt, c, claim.work.Pending.key)
 		})
 		if err == nil {
 			claim.work.Pending.recorded = true
 			claim.Subject, claim.Key = subject, claim.work.Pending.key
+			claim.Fence = verdict(claim.Key, verdictAbandoned)
+			claim.Fence.New = nil
 			return true, nil
 		}
 		if e.Release(claim, 0); !errors.Is(err, errClaimed) {
@@ -63,24 +70,31 @@ func (e *Committer) Release(claim *Claim, patience time.Duration) { e.Abandon(&c
 // NoteDoubt says that a write of the claim's session may yet take effect. Nobody else then gets the subject until it no longer can.
 func (c *Claim) NoteDoubt() { c.work.Pending.decided = true }
 
-// saveClaimed is saveAfter for mutations that take effect only before the verdicts on their author's claims.
-func (e *Committer) saveClaimed(ctx context.Context, mutations []backend.Mutation, after backend.Prelude, by backend.Author) (topology.Stamp, error) {
-	all := slices.Clip(mutations)
-	for _, claim := range by.Claims {
-		vacant := verdict(claim.Key, verdictAbandoned)
-		vacant.New = nil
-		all = append(all, vacant)
+// leaseStamps is how far a renewal lets a session's writes go. It is less than PendingLease, so a lapse seldom waits for it.
+const leaseStamps topology.Stamp = 8000
+
+// extendLease is part of an edit of the catalog.
+func (e *Committer) extendLease(ctx context.Context, c *catalog.Catalog, key uint64) error {
+	now, err := e.Reader.Snapshot(ctx)
+	if err != nil {
+		return err
 	}
-	stamp, err := e.saveAfter(ctx, all, after, by)
-	if conflict, ok := errors.AsType[*backend.ConflictError](err); ok {
-		for _, found := range conflict.Conflicts {
-			if found.Mutation >= len(mutations) {
-				if conflict.GiveUp != nil {
-					conflict.GiveUp()
-				}
-				return 0, backend.ClaimLostError{Claim: by.Claims[found.Mutation-len(mutations)]}
-			}
+	return updatePending(c, key, true, e.Schema.Now(), func(p *catalog.Pending) { p.Through = max(p.Through, now.Stamp+leaseStamps) })
+}
+
+// outwaitLease returns once the clock has passed an entry's lease, and returns that. Each write under it then shows, or never will.
+func (e *Committer) outwaitLease(ctx context.Context, key uint64) (through topology.Stamp, _ error) {
+	if entry := e.Schema.Catalog().Pending[key]; entry != nil {
+		through = entry.Through
+	}
+	for through != 0 {
+		now, err := e.Reader.Snapshot(backend.Afresh(ctx))
+		if err != nil || now.Stamp >= through {
+			return through, err
+		}
+		if !wait.Sleep(ctx, time.Duration(through-now.Stamp)*time.Millisecond) {
+			return through, ctx.Err()
 		}
 	}
-	return stamp, err
+	return 0, nil
 }

@@ -67,7 +67,7 @@ func (e *Committer) record(t *Work, c *catalog.Catalog, change func(*catalog.Pen
 	if t.Pending == nil {
 		ctx, stop := context.WithCancel(context.Background())
 		t.Pending = &Pending{key: rand.Uint64() | 1, stopRenewing: stop}
-		go renew(ctx, e.Schema, t.Pending.key)
+		go e.renew(ctx, t.Pending.key)
 	}
 	return updatePending(c, t.Pending.key, t.Pending.recorded, e.Schema.Now(), change)
 }
@@ -85,11 +85,14 @@ func updatePending(c *catalog.Catalog, key uint64, mustExist bool, now int64, ch
 	return nil
 }
 
-func renew(ctx context.Context, schema backend.Schema, key uint64) {
+func (e *Committer) renew(ctx context.Context, key uint64) {
 	for wait.Sleep(ctx, renewEvery) {
 		// If this keeps failing, the entry lapses, and the transaction finds that out.
-		_ = schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-			return updatePending(c, key, true, schema.Now(), func(*catalog.Pending) {})
+		_ = e.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+			if entry := c.Pending[key]; entry != nil && entry.Through != 0 {
+				return e.extendLease(ctx, c, key)
+			}
+			return updatePending(c, key, true, e.Schema.Now(), func(*catalog.Pending) {})
 		})
 	}
 }

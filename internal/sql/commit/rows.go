@@ -103,7 +103,7 @@ func (e *Committer) attemptRows(ctx context.Context, by backend.Author, after ba
 			// The work gave way to a write, and nothing else keeps it from becoming visible before that.
 			after.Stamp = highest
 		}
-		stamp, err := e.saveClaimed(ctx, mutations, after, by)
+		stamp, err := e.saveAfter(ctx, mutations, after, by)
 		conflict, ok := errors.AsType[*backend.ConflictError](err)
 		if !ok {
 			return max(highest, stamp), err == nil, err

@@ -31,11 +31,13 @@ type Change struct {
 	Catalog uint64
 	// Tables is for Barrier.
 	Tables []catalog.TableID
+	// Guard is for Commit and Decide.
+	Guard Guard
 }
 
 // Encode appends the encoding of c to dst.
 func (c *Change) Encode(dst []byte) []byte {
-	dst = append(dst, formatVersion, byte(c.Kind))
+	dst = c.Guard.appendHead(dst, byte(c.Kind))
 	dst = c.Decision.Append(c.Request.Append(dst))
 	dst = keys.AppendSpan(dst, c.Span)
 	dst = wire.AppendUint(wire.AppendUint(dst, c.Table), len(c.Mutations))
@@ -65,8 +67,9 @@ func DecodeChange(command []byte) (*Change, error) {
 	if err != nil {
 		return nil, err
 	}
-	in := wire.NewReader(command[2:])
+	_, guard, in := readHead(command)
 	c := &Change{
+		Guard:    guard,
 		Kind:     kind,
 		Request:  ReadRequest(&in),
 		Decision: ReadDecision(&in),

@@ -101,6 +101,8 @@ func KindOf(command []byte) (Kind, error) {
 		return Write, nil
 	case checkedDelete:
 		return Delete, nil
+	case guarded:
+		return guardedKind(command)
 	}
 	kind := Kind(command[1])
 	if (kind < Append || kind > Fence) && kind != Barrier && kind != Archive && kind != GiveUp && kind != Adopt && kind != Bar && kind != Withdraw && kind != Redact && kind != Evict && kind != Unreject && !kind.SwitchesLogging() && (kind < Cut || kind > Flatten) {

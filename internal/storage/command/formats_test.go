@@ -11,13 +11,16 @@ import (
 
 func TestFormatsAreAsPinned(t *testing.T) {
 	terms, readings := *wiretest.Sample[Terms](), *wiretest.Sample[[]backend.Reading]()
-	terms.Fixed = false
+	guard := terms.Guard
+	terms.Fixed, terms.Guard = false, Guard{}
 	var mixed []backend.Reading
 	for i, value := range []float64{1.5, float64(float32(0.1)), math.Pi, -2.25, 3, 4} {
 		device := keys.Device("plant", "line", []string{"d07", "d07", "d08", "d19", "d19", "e"}[i])
 		mixed = append(mixed, backend.Reading{Device: device, Table: 7, Sensor: "abcaaa"[i : i+1], Time: int64(i) * 1e6, Value: value})
 	}
 	overwrite := Terms{Since: terms.Since, Checked: terms.Checked, Whole: true, Replaced: [][]byte{{0x26}}}
+	change := wiretest.Sample[Change]()
+	change.Guard = Guard{}
 	deletion := *wiretest.Sample[Deletion]()
 	redaction := wiretest.Sample[Redaction]()
 	redaction.Kind = Redact
@@ -28,7 +31,7 @@ func TestFormatsAreAsPinned(t *testing.T) {
 	}
 	wiretest.Pin(t,
 		wiretest.Constants(t, "flagMoves", "Append", "Done", "hasCount", "Undecided"),
-		wiretest.Encoded((*Adoption).Encode), wiretest.Encoded((*Change).Encode),
+		wiretest.Encoded((*Adoption).Encode), wiretest.Bytes("command.Change", change.Encode(nil)),
 		wiretest.Bytes("command.Deletion", (&Deletion{Table: deletion.Table, Sensors: deletion.Sensors}).Encode(nil)),
 		wiretest.Bytes("checked delete", deletion.Encode(nil)),
 		wiretest.Encoded((*Eviction).Encode), wiretest.Encoded((*Reclamation).Encode), wiretest.Encoded((*Sealing).Encode),
@@ -41,6 +44,8 @@ func TestFormatsAreAsPinned(t *testing.T) {
 		wiretest.Bytes("fixed append", encodeFixed(nil, mixed)),
 		wiretest.Bytes("reject", wiretest.Sample[Rejection]().Encode(nil, readings)),
 		wiretest.Bytes("unreject", EncodeUnreject(nil, 1, readings)),
+		wiretest.Bytes("guarded write", EncodeWrite(nil, Terms{Since: terms.Since, Whole: true, Notes: true, Guard: guard}, readings)),
+		wiretest.Bytes("guarded decide", (&Change{Kind: Decide, Request: change.Request, Guard: guard}).Encode(nil)),
 		wiretest.Bytes("results", results),
 	)
 }

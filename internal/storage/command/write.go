@@ -41,6 +41,7 @@ type Terms struct {
 	Notes bool
 	// Fixed lets the readings take the form that is quickest to apply, which needs version.V7.
 	Fixed bool
+	Guard Guard
 }
 
 // kind returns the earliest kind byte that can say all the terms.
@@ -99,7 +100,7 @@ func encodeWrite(dst []byte, terms Terms, late, ahead []backend.Reading, texts t
 	texts.add(late)
 	texts.add(ahead)
 	kind := terms.kind()
-	dst = wire.AppendUint(wire.AppendUint(append(dst, formatVersion, kind), terms.Since), terms.Checked)
+	dst = wire.AppendUint(wire.AppendUint(terms.Guard.appendHead(dst, kind), terms.Since), terms.Checked)
 	switch kind {
 	case overwrite:
 		dst = wire.AppendBytes(dst, terms.Replaced[0])
@@ -187,9 +188,10 @@ func (e *Envelope) Reset(command []byte) error {
 	if kind, err := KindOf(command); err != nil || kind == Append {
 		return err
 	}
-	in := wire.NewReader(command[2:])
-	e.Since, e.Checked, e.Whole = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), command[1] != byte(Write)
-	switch e.Notes = command[1] == notingWrite || command[1] == correction; command[1] {
+	kind, guard, in := readHead(command)
+	e.Guard = guard
+	e.Since, e.Checked, e.Whole = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), kind != byte(Write)
+	switch e.Notes = kind == notingWrite || kind == correction; kind {
 	case overwrite:
 		e.Replaced = readDeletes(&in, 1)
 	case correction:

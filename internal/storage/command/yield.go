@@ -5,7 +5,6 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/wire"
 )
 
 // Yields reports whether readers may pass a command that is late. After restarts such a command may keep a stamp
@@ -20,7 +19,7 @@ func Yields(command []byte) bool {
 	case Append, Write, Reject, Stage, Commit, Insert, Prepare, Resolve, Release:
 		return true
 	case Decide:
-		in := wire.NewReader(command[2:])
+		_, _, in := readHead(command)
 		ReadRequest(&in)
 		outcome := ReadDecision(&in).Outcome
 		return outcome != Ready && outcome != Committed

@@ -156,6 +156,9 @@ func (c *changer) prepare() command.Result {
 }
 
 func (c *changer) decide(recorded command.Decision) (result command.Result) {
+	if recorded.Outcome == command.Undecided && c.Guard.IsPast(c.Stamp) {
+		c.Decision = command.Decision{Outcome: command.Aborted}
+	}
 	if recorded.Outcome == command.Undecided && c.Stamp > c.Request.Deadline {
 		result.Status = command.Expired
 	} else if result.Decision = recorded.After(c.Decision, c.Stamp); result.Decision != recorded {
@@ -221,7 +224,7 @@ func (c *changer) resolve(decision command.Decision, ids []keyspace.RowID) {
 
 // check says whether the request may change the mutations' rows, and returns the chains of the first ones.
 func (c *changer) check() ([]rows.Chain, command.Result) {
-	if c.Stamp > c.Request.Deadline {
+	if c.Stamp > c.Request.Deadline || c.Guard.IsPast(c.Stamp) {
 		return nil, status(command.Expired)
 	}
 	if !c.inSpan() {

@@ -23,6 +23,9 @@ func (s Snapshot) Newest(slot Slot) int64 {
 	return never
 }
 
+// IsSealed reports whether a slot is sealed as far as a time. It is for the writer.
+func (c *Column) IsSealed(slot Slot, time int64) bool { return time <= c.sealed.of(slot) }
+
 // MayHave reports whether a slot has a reading at one of some rising times, or is sealed as far as one. It is for the
 // writer, of a column that has nothing unpublished and no history in Pebble. Every replica then gives the same answer.
 func (c *Column) MayHave(slot Slot, times []int64) bool {

@@ -169,7 +169,7 @@ func (r *storedRange) mutate(c *command.Change) (result command.Result) {
 }
 
 func (r *storedRange) check(c *command.Change) (result command.Result) {
-	if r.last > c.Request.Deadline {
+	if r.last > c.Request.Deadline || c.Guard.IsPast(r.last) {
 		return command.Result{Status: command.Expired}
 	}
 	for i, m := range c.Mutations {
@@ -189,7 +189,11 @@ func (r *storedRange) check(c *command.Change) (result command.Result) {
 }
 
 func (r *storedRange) decide(c *command.Change) (result command.Result) {
-	if recorded := r.contents.decision(c.Request, r.last); recorded.Outcome == command.Undecided && r.last > c.Request.Deadline {
+	recorded := r.contents.decision(c.Request, r.last)
+	if recorded.Outcome == command.Undecided && c.Guard.IsPast(r.last) {
+		c.Decision = command.Decision{Outcome: command.Aborted}
+	}
+	if recorded.Outcome == command.Undecided && r.last > c.Request.Deadline {
 		result.Status = command.Expired
 	} else if result.Decision = recorded.After(c.Decision, r.last); result.Decision != recorded {
 		r.record(c.Request, result.Decision, result.Decision.Expiry(c.Request))

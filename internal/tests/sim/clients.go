@@ -219,9 +219,21 @@ func (c *simulation) transact(s *server, devices ...int) error {
 			return err
 		}
 		backend.TimesheetOf(ctx).Snapshot.Store(&snapshot)
-		return r.Commit(ctx, mutations)
+		stamp, err := r.Save(ctx, mutations, backend.Author{Sender: stayingSender{}})
+		if err != nil {
+			return err
+		}
+		if err := r.AwaitVisible(ctx, stamp); err != nil {
+			return sqlstate.Partly("the change is saved", err)
+		}
+		return nil
 	})
 }
+
+// stayingSender never leaves. It gives the commands that decide its commits a guard.
+type stayingSender struct{}
+
+func (stayingSender) Gone() bool { return false }
 
 func (c *simulation) transactBy(s *server, devices []int, commit func(context.Context, *router.Router, []backend.Mutation) error) error {
 	var objects []object

@@ -3,6 +3,8 @@ package catalog
 import (
 	"cmp"
 	"slices"
+
+	"shoal/internal/values/topology"
 )
 
 // Changes is what some definitions do, in a form that can be stored. It never changes.
@@ -110,6 +112,8 @@ type Pending struct {
 	Locked []TableID `json:",omitempty"`
 	// Until is when the transaction is taken to have died, in Unix microseconds.
 	Until int64
+	// Through, unless it is 0, is the last stamp at which the writes of its session take effect. It does not end before that. It needs cluster version 8.
+	Through topology.Stamp `json:",omitzero"`
 }
 
 // SetPending records a transaction under a key, which is not 0.

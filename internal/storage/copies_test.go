@@ -1,0 +1,48 @@
+package storage
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/storage/command"
+	"shoal/internal/values/topology"
+)
+
+func TestAWritePastItsGuardAddsNothing(t *testing.T) {
+	for stamp, added := range map[topology.Stamp]int64{5: 3, 6: 0} {
+		r := newWhole(t, vfs.NewMem())
+		appendReadings(r, 1, readingsAt(0, 1))
+		terms := command.Terms{Since: 2, Whole: true, Guard: command.Guard{Latest: 5}}
+		got := apply(r, stamp, command.EncodeWrite(nil, terms, append(readingsAt(0, 2, 3), steady(deviceB, epoch, 1)...)))
+		if got.Overtaken != (added == 0) || int64(len(got.Held)) != 3-added {
+			t.Errorf("at %d the result is %+v", stamp, got)
+		}
+		expectCount(t, r, stamp, epoch, 1+added)
+	}
+}
+
+// Such a range cannot tell the deleted readings' own times, so it goes by their stretch and the time of the deletion.
+func TestAnUndatedWriteSkipsWhatMayHaveBeenDeletedJustBefore(t *testing.T) {
+	const deleted = 2
+	for name, each := range map[string]struct {
+		stamp   topology.Stamp
+		arrived int64
+		skipped []int
+	}{
+		"soon":            {deleted + 1, epoch + 1000*second, []int{0, 1, 2}},
+		"a fast clock":    {deleted + 1, epoch + 5*second, []int{0, 2}},
+		"with a deadline": {deleted + 1, 0, nil},
+		"long after":      {deleted + command.DeletedFor + 1, epoch + 1000*second, nil},
+	} {
+		r := newWhole(t, vfs.NewMem())
+		appendReadings(r, 1, readingsAt(0, 1, 10, 20, 30))
+		r.Apply(deleted, deletionOf(t, r, 1, 10, 30))
+		terms := command.Terms{Since: each.stamp - 1, Whole: true, Guard: command.Guard{Arrived: each.arrived}}
+		if got := apply(r, each.stamp, command.EncodeWrite(nil, terms, readingsAt(0, 10, 20, 30, 40))); !slices.Equal(got.Skipped, each.skipped) {
+			t.Errorf("%s: the result is %+v", name, got)
+		}
+		expectCount(t, r, each.stamp, epoch, int64(5-len(each.skipped)))
+	}
+}
