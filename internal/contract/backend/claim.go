@@ -3,6 +3,7 @@ package backend
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/jackc/pgerrcode"
 
@@ -16,8 +17,9 @@ type Claim struct {
 	Subject catalog.Subject
 	// Key is that of the entry, and Since the first version of the catalog that has it.
 	Key, Since uint64
-	// Fence changes nothing, and conflicts once the claim can pass to another.
-	Fence Mutation
+	// Fence changes nothing, and conflicts once the claim can pass to another, if a commit has set Fenced.
+	Fence  Mutation
+	Fenced *atomic.Bool
 }
 
 // ClaimLostError refuses a write, of which nothing was saved, because its session no longer has a claim.

@@ -88,6 +88,7 @@ func (u *undecided) Save(ctx context.Context, mutations []backend.Mutation, by b
 		return u.Writer.Save(ctx, mutations, by)
 	}
 	u.held = mutations
+	by.Claims[0].Fenced.Store(true)
 	return 0, u.hold(by)
 }
 

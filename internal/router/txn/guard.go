@@ -57,6 +57,7 @@ func (co *Coordinator) fencesFor(mutations []backend.Mutation, after backend.Pre
 func withFences(mutations []backend.Mutation, claims []backend.Claim) []backend.Mutation {
 	all := slices.Clip(mutations)
 	for _, claim := range claims {
+		claim.Fenced.Store(true)
 		all = append(all, claim.Fence)
 	}
 	return all

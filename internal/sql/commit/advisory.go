@@ -3,6 +3,7 @@ package commit
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -15,7 +16,7 @@ import (
 
 // No write outlasts the claims of its session. An edit of the catalog checks them in the version that it follows. Other writes take
 // effect only within a lease on the cluster clock, or else expect each claim to have no verdict. A claim that lapses, or is given up
-// while a write is in doubt, passes on only once its lease has run out and it has a verdict.
+// while a write is in doubt, passes on only once its lease has run out, and it has a verdict if it may need one.
 
 // Claim is a subject that one session has to itself, under a lease like a transaction's. The zero value has none.
 type Claim struct {
@@ -48,7 +49,7 @@ func (e *Committer) Take(ctx context.Context, claim *Claim, subject catalog.Subj
 			claim.work.Pending.recorded = true
 			claim.Subject, claim.Key = subject, claim.work.Pending.key
 			claim.Fence = verdict(claim.Key, verdictAbandoned)
-			claim.Fence.New = nil
+			claim.Fence.New, claim.Fenced = nil, new(atomic.Bool)
 			return true, nil
 		}
 		if e.Release(claim, 0); !errors.Is(err, errClaimed) {
@@ -68,7 +69,7 @@ func (e *Committer) Take(ctx context.Context, claim *Claim, subject catalog.Subj
 func (e *Committer) Release(claim *Claim, patience time.Duration) { e.Abandon(&claim.work, patience) }
 
 // NoteDoubt says that a write of the claim's session may yet take effect. Nobody else then gets the subject until it no longer can.
-func (c *Claim) NoteDoubt() { c.work.Pending.decided = true }
+func (c *Claim) NoteDoubt() { c.work.Pending.inDoubt, c.work.Pending.decided = true, c.Fenced.Load() }
 
 // leaseStamps is how far a renewal lets a session's writes go. It is less than PendingLease, so a lapse seldom waits for it.
 const leaseStamps topology.Stamp = 8000

@@ -29,6 +29,8 @@ type Pending struct {
 	key uint64
 	// recorded is set once the entry is known to have been stored, and decided once only a verdict can tell what its rows have done.
 	recorded, decided bool
+	// inDoubt says that a write under its lease may yet take effect.
+	inDoubt bool
 	// locked lists the tables whose barriers have been raised, and explicit those of them that LOCK TABLE has named.
 	locked, explicit []catalog.TableID
 	stopRenewing     context.CancelFunc
@@ -121,6 +123,11 @@ func (e *Committer) Abandon(t *Work, patience time.Duration) {
 		if p.decided {
 			_ = e.Settle(own(), p.key)
 			return
+		}
+		if p.inDoubt {
+			if _, err := e.outwaitLease(own(), p.key); err != nil {
+				return
+			}
 		}
 		for began := time.Now(); e.endPending(own(), p.key, false) != nil && time.Since(began) < PendingLease; time.Sleep(abandonRetry) {
 			noteTried()
