@@ -1,6 +1,12 @@
 package sql
 
-import "time"
+import (
+	"context"
+	"slices"
+	"time"
+
+	"shoal/internal/values/sqlstate"
+)
 
 // foreseeRejected returns the positions, among the readings that a statement has added to its transaction from first on, of those
 // that a commit would reject now. Drivers show their users a statement's count, and not the warning of the commit.
@@ -26,7 +32,29 @@ func (x *execution) foreseeRejected(first int) (_ map[int]bool, err error) {
 	for _, line := range foreseen.Rejected {
 		if position := int(line) - 1 - first; position >= 0 {
 			rejected[position] = true
+			writes.Uncount(line)
 		}
 	}
 	return rejected, nil
+}
+
+// checkCounted fails a commit, before it saves anything, if others have since made it reject a reading that a statement has counted.
+func (s *Session) checkCounted(ctx context.Context) error {
+	t := &s.transaction
+	if readings := len(t.Writes.Readings); readings == 0 || readings == 1 && len(t.Writes.Log) == 0 || t.Catalog != nil {
+		// A lone reading fails the commit by itself, and definitions have rules of their own for readings.
+		return nil
+	}
+	s.Pause()
+	snapshot, err := s.engine.config.Reader.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	foreseen, err := s.engine.config.Writer.ForeseeReadings(ctx, snapshot, t.Writes.ReadingsIn(snapshot.Catalog))
+	if err != nil || !slices.ContainsFunc(foreseen.Rejected, t.Writes.IsCounted) {
+		return err
+	}
+	conflict := sqlstate.Errorf(sqlstate.Conflict, "could not commit, because a reading that the transaction has counted would now be rejected, as after another's write to its sensor")
+	conflict.Hint = sqlstate.RetryHint
+	return conflict
 }

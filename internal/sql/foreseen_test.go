@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/sqlstate"
 )
 
 func TestAStatementInATransactionCountsNoReadingThatItsCommitWouldReject(t *testing.T) {
@@ -33,4 +34,28 @@ func TestAStatementInATransactionCountsNoReadingThatItsCommitWouldReject(t *test
 		}
 		s.Must("ROLLBACK")
 	}
+}
+
+func TestACommitFailsIfAnotherHasMadeACountedReadingLate(t *testing.T) {
+	const two = "BEGIN; INSERT INTO readings VALUES ('p', 'l', 'd', 'temp', '2024-01-01', 1), ('p', 'l', 'd', 'flow', '2024-01-01', 3)"
+	const live = "INSERT INTO readings VALUES ('p', 'l', 'd', 'temp', '2024-01-02', 2)"
+	c := sqltest.New(t)
+	s, other := c.Session(t), c.Session(t)
+	s.Must(two)
+	other.Must(live)
+	_, err := s.Run("COMMIT")
+	expectCode(t, err, sqlstate.Conflict)
+	expect(t, s, "SELECT sum(value) FROM readings", "2")
+	s.Must(two + "; COMMIT")
+	expect(t, s, "SELECT sum(value) FROM readings", "5")
+
+	s.Must("TRUNCATE readings")
+	s.Must(two)
+	c.BeforeWrite = func() error {
+		c.BeforeWrite = nil
+		other.Must(live)
+		return nil
+	}
+	_, err = s.Run("COMMIT")
+	expectCode(t, err, sqlstate.OutcomeUnknown)
 }

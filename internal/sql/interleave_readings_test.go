@@ -84,15 +84,16 @@ func TestInterleavedCorrectionsMatchASerialModel(t *testing.T) {
 func interleaveCorrections(t *testing.T, c *nodetest.Cluster, seed int) {
 	random, table := rand.New(rand.NewPCG(uint64(seed), 0)), []string{"stores", "text_stores", "readings"}[seed%3]
 	model, own := modelSensor{storesLate: table != "readings"}, fmt.Sprintf("FROM %s WHERE plant = 'p' AND line = 'l' AND device = 'd%d'", table, seed)
-	var pending []modelReading
+	// counted has those of pending that would have been kept when they were written.
+	var pending, counted []modelReading
 	var history []string
 	session := func() func(string) string {
 		conn := c.Connect(0)
 		return func(text string) string {
 			history = append(history, fmt.Sprintf("%p: %s", conn, text))
 			results, err := conn.PgConn().Exec(t.Context(), text).ReadAll()
-			if client.Code(err) == sqlstate.OutcomeUnknown && text == "COMMIT" {
-				return sqlstate.OutcomeUnknown
+			if code := client.Code(err); (code == sqlstate.OutcomeUnknown || code == sqlstate.Conflict) && text == "COMMIT" {
+				return code
 			}
 			if err != nil && client.Code(err) != "23000" {
 				t.Fatalf("%v after\n%s", err, strings.Join(history, "\n"))
@@ -122,17 +123,25 @@ func interleaveCorrections(t *testing.T, c *nodetest.Cluster, seed int) {
 	for range 40 {
 		switch choice := random.IntN(8); {
 		case choice < 2:
-			pending = append(pending, insert(inside)...)
+			added := insert(inside)
+			pending = append(pending, added...)
+			counted = append(counted, slices.DeleteFunc(added, func(r modelReading) bool { return model.with(pending).values[r.time] != r.value })...)
 		case choice < 5:
 			readings := insert(outside)
 			model, corrected = model.with(readings), corrected || len(pending) > 0 && readings[0].overwrites
 		case len(pending) > 0:
-			if inside("COMMIT") == "" {
+			isLost := func(r modelReading) bool { return model.with(pending).values[r.time] != r.value }
+			if code := inside("COMMIT"); code == "" {
 				model = model.with(pending)
+			} else if code == sqlstate.Conflict {
+				if !slices.ContainsFunc(counted, isLost) {
+					t.Fatalf("a commit that would have kept all that it had counted failed:\n%s", strings.Join(history, "\n"))
+				}
 			} else if !corrected || !slices.ContainsFunc(pending, func(r modelReading) bool { return model.barred[r.time] }) {
 				t.Fatalf("only a commit that fills deleted times may fail beside a correction, but this did:\n%s", strings.Join(history, "\n"))
 			}
 			inside("BEGIN")
+			counted = nil
 			pending, corrected = nil, false
 		default:
 			from, to, spared := random.IntN(5), 4+random.IntN(5), random.IntN(4)

@@ -3,6 +3,7 @@ package sql
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -47,23 +48,27 @@ func (s committing) ListRows(ctx context.Context, snapshot backend.Snapshot, tab
 	})
 }
 
-// save stores the transaction's work, and uses it up. Rejected readings fail it only if it has
-// saved nothing, since clients take an ordinary error for a rollback.
+// save stores the transaction's work, and uses it up. Clients take an ordinary error for a rollback,
+// so rejected readings give one only if it has saved nothing.
 func (s *Session) save(ctx context.Context) error {
 	t := &s.transaction
 	if err := cmp.Or(s.checkAdvisory(), s.closeRules(ctx, &t.Writes)); err != nil {
+		return err
+	}
+	if err := s.checkCounted(ctx); err != nil {
 		return err
 	}
 	rejections, savedMore, err := s.engine.committer.Save(ctx, &t.Work, committing{s}, s.author(t.named))
 	if err != nil {
 		return err
 	}
+	isCounted := func(r backend.Rejection) bool { return t.Writes.IsCounted(r.Line) }
 	var outcome load.Outcome
 	outcome.Add(len(t.Writes.Readings), rejections)
 	switch err = outcome.Err("reading"); {
 	case err == nil || outcome.Saved == 0 && !savedMore:
 		return err
-	case outcome.Refused > 0:
+	case outcome.Refused > 0 || slices.ContainsFunc(rejections, isCounted):
 		return sqlstate.Partly("part of the transaction was saved", err)
 	}
 	if !s.settings.current.HidesWarnings {

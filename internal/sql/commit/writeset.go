@@ -47,6 +47,8 @@ type WriteSet struct {
 	// since is the snapshot's stamp in the statement that added the first of Readings.
 	since  topology.Stamp
 	rivals rivals
+	// uncounted has the Line of each reading that its statement knew would be rejected.
+	uncounted map[int32]bool
 	// Tables lists the tables that are written to.
 	Tables []catalog.TableID
 }
@@ -117,9 +119,27 @@ func (w *WriteSet) AddReading(reading backend.Reading, since topology.Stamp) {
 		w.since = since
 	}
 	reading.Line = int32(len(w.Readings) + 1)
+	delete(w.uncounted, reading.Line)
 	w.Readings = cpu.Append(w.Readings, reading)
 	w.touch(reading.Table)
 }
+
+// ReadingsIn returns a copy of the readings whose tables a catalog has.
+func (w *WriteSet) ReadingsIn(c *catalog.Catalog) []backend.Reading {
+	gone := slices.DeleteFunc(slices.Clone(w.Tables), func(id catalog.TableID) bool { return c.TableByID(id) != nil })
+	return slices.DeleteFunc(slices.Clone(w.Readings), func(r backend.Reading) bool { return slices.Contains(gone, r.Table) })
+}
+
+// Uncount says that the client has been told that a reading will be rejected.
+func (w *WriteSet) Uncount(line int32) {
+	if w.uncounted == nil {
+		w.uncounted = map[int32]bool{}
+	}
+	w.uncounted[line] = true
+}
+
+// IsCounted reports whether the client takes a reading for one that will be saved.
+func (w *WriteSet) IsCounted(line int32) bool { return !w.uncounted[line] }
 
 func (w *WriteSet) touch(table catalog.TableID) {
 	if !slices.Contains(w.Tables, table) {
