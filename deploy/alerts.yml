@@ -56,6 +56,10 @@ groups:
         expr: max(shoal_rollup_delay_seconds) > 0
         for: 1h
         annotations: {summary: "Expired readings stay on disk, because a roll-up is not frozen yet; the log of the meta range's leader says why"}
+      - alert: ShoalViewNotRefreshed
+        expr: max(shoal_view_lag_seconds) > 15
+        for: 1m
+        annotations: {summary: "A refreshed view is failing or far behind, so its alarms are not told; see shoal.refreshed_views"}
       - alert: ShoalDiskFilling
         expr: predict_linear(shoal_disk_free_bytes[6h], 3 * 86400) < 0 or shoal_disk_free_bytes < 2^30
         for: 30m

@@ -145,7 +145,7 @@ func (c *change) propose(x *execution, emit func([][]types.Value) error) error {
 			if s, err = x.rowStatement(&source, nil); err != nil {
 				return err
 			}
-			if err := x.authorizeWith(s.role, s.smallReads); err != nil {
+			if err := cmp.Or(x.authorizeWith(s.role, s.smallReads), x.checkReadable(s)); err != nil {
 				return err
 			}
 			shape = append(shape[:0], source.Shape...)

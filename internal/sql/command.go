@@ -40,6 +40,7 @@ func (x *execution) define(tree *pg.Node) (tag string, err error) {
 func (x *execution) completed(s *define.Statement) *define.Statement {
 	// The edit needs no shape and no literals.
 	s.Source, s.Now, s.Evaluate = &parse.Statement{Text: x.source.Text, Path: x.SearchPath(), Restored: x.session.restore.Joined()}, x.Clock, x.evaluate
+	s.Zone = x.env.Zone
 	return s
 }
 
@@ -146,6 +147,9 @@ func (x *execution) executePrepared(node *pg.ExecuteStmt) (tag string, err error
 		return "", err
 	}
 	if err := x.authorizeWith(arguments.Role, arguments.SmallReads); err != nil {
+		return "", err
+	}
+	if err := x.checkReadable(&statement{unfilled: arguments.Unfilled, refreshed: arguments.Refreshed, reads: arguments.Relations}); err != nil {
 		return "", err
 	}
 	args, err := x.queryRow(arguments.Query)

@@ -46,6 +46,10 @@ func (p *planner) planCreateAs(node *pg.CreateTableAsStmt) error {
 	}}}
 	p.parameters, p.role, p.needs, p.audited = bound.Parameters, catalog.AdminRole, bind.NeedsData, audit.Definition
 	p.holdsQuery, p.mayHoldSecret = true, true
+	if !into.SkipData {
+		// Any wait for those must come before the table is made.
+		p.unfilled, p.refreshed, p.reads = bound.Unfilled, bound.Refreshed, bound.Relations
+	}
 	p.run = func(x *execution) (string, error) {
 		existed := x.catalog.Tables[into.Rel.Relname] != nil || x.catalog.Views[into.Rel.Relname] != nil
 		if err := x.checkWritable("CREATE TABLE AS"); err != nil {

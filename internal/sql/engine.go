@@ -29,6 +29,7 @@ import (
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/feed"
 	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sql/refresh"
 	"shoal/internal/sql/rules"
 	"shoal/internal/sql/sequence"
 	"shoal/internal/sql/settings"
@@ -94,6 +95,7 @@ type Engine struct {
 	committer commit.Committer
 	sessions  *activity.Registry
 	tails     *feed.Tails
+	freshness refresh.Freshness
 }
 
 // NewEngine returns an engine with an empty plan cache.

@@ -354,6 +354,9 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 		}
 		t.named = stored
 	}
+	if err := x.checkFresh(s.refreshed...); err != nil {
+		return "", err
+	}
 	x.env.Now, x.env.StatementStart = cmp.Or(x.session.transaction.started, x.snapshot.Now), x.snapshot.Now
 	x.env.Zone, x.env.Session = x.session.Zone(), x
 	if x.written = p.written; !p.described {

@@ -27,14 +27,18 @@ const followWait = 10 * time.Second
 
 // feedPlan is the plan of a call of shoal.changes.
 type feedPlan struct {
-	table         *catalog.Table
+	table *catalog.Table
+	// view names the refreshed view whose rows those are, if any.
+	view string
+	// joined names the other refreshed views that the statement reads.
+	joined        []string
 	args, present *program
 	uses          *dependencies
 }
 
 func newFeedPlan(c *catalog.Catalog, bound *bind.Statement) *feedPlan {
 	f := bound.Feed
-	return &feedPlan{table: f.Table, args: newProgram(f.Args), present: newProgram(f.Present), uses: newDependencies(c, bound.Relations)}
+	return &feedPlan{table: f.Table, view: f.View, joined: bound.Refreshed, args: newProgram(f.Args), present: newProgram(f.Present), uses: newDependencies(c, bound.Relations)}
 }
 
 // feedCall is one statement's run of that.
@@ -46,7 +50,9 @@ type feedCall struct {
 	fromPresent bool
 	patience    time.Duration
 	follows     bool
-	page        feed.Page
+	// page is the last, and follows from.
+	page feed.Page
+	from feed.Position
 }
 
 // withChanges returns the program to run in the place of p. If that calls shoal.changes, held gets the memory of its changes.
@@ -62,11 +68,11 @@ func (x *execution) withChanges(p *program, held *memory.Reservation) (_ *progra
 	call, page := x.feed, feed.Page{End: feed.PositionOf(x.snapshot)}
 	if call.fromPresent {
 		call.fromPresent, p = false, call.present
-		x.args = append(x.args, types.NewText(call.Format(page.End)), call.plant())
+		x.args = append(x.args, types.NewText(call.Format(feed.AmongPresent(x.snapshot))), call.plant())
 	} else if page, err = x.awaitChanges(call); err != nil {
 		return nil, err
 	}
-	call.after, call.page = page.End, page
+	call.from, call.after, call.page = call.after, page.End, page
 	return p, held.Resize(int64(page.Bytes()))
 }
 
@@ -75,7 +81,7 @@ func (x *execution) streamedRows(name string, emit func([][]types.Value) error) 
 	if name != bind.FeedTable {
 		return false, nil
 	}
-	return true, x.feed.Rows(x.feed.page, emit)
+	return true, x.feed.Rows(x.feed.page, x.feed.from, emit)
 }
 
 // startFeed moves the statement to a snapshot that can give a call its first position.
@@ -121,6 +127,7 @@ func (x *execution) callFeed(p *feedPlan) (*feedCall, error) {
 		return nil, err
 	}
 	call := &feedCall{feedPlan: p, Feed: feed.Of(x.snapshot.Catalog, p.table, plants), fromPresent: args[bind.FeedAfter].IsNull()}
+	call.IsShare = !args[bind.FeedPlant].IsNull()
 	if call.follows = !args[bind.FeedFollow].IsNull() && args[bind.FeedFollow].Bool(); call.follows {
 		call.patience = followWait
 	}
@@ -137,7 +144,7 @@ func (x *execution) callFeed(p *feedPlan) (*feedCall, error) {
 	case call.patience > 0 && (t.snapshot.Catalog != nil || t.HasWork()) && (call.follows || !call.fromPresent):
 		return nil, sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "shoal.changes cannot wait in a transaction that has changed something, or is above READ COMMITTED; commit first, or give no wait")
 	case call.fromPresent || args[bind.FeedAfter].Text() == "now":
-		err = x.startFeed(call)
+		err = cmp.Or(x.startFeed(call), x.checkFeedFresh(call))
 		call.after = feed.PositionOf(x.snapshot)
 	default:
 		call.after, err = call.Parse(args[bind.FeedAfter].Text())
@@ -166,10 +173,52 @@ func (x *execution) feedPlants(table *catalog.Table, plant types.Value) (catalog
 	return catalog.Plants{strings.Clone(plant.Text())}, cmp.Or(keys.CheckNames(plant.Text()), x.plants.Check(plant.Text()))
 }
 
-// awaitChanges returns a call's next page. If the statement's plan no longer fits by then, that has no changes, and leaves them to the next call.
+// viewCheckEvery is how often a reader that waits for a view's changes looks whether that is still being refreshed.
+const viewCheckEvery = time.Second
+
+// awaitChanges returns a call's next page. It has no changes only if there are none, and not because a view has stopped.
 func (x *execution) awaitChanges(call *feedCall) (feed.Page, error) {
+	const mostRenewals = 3
+	ctx, until, renewals := x.ctx, time.Now().Add(call.patience), 0
+	defer func() { x.ctx = ctx }()
+	for patience := call.patience; ; patience = time.Until(until) {
+		if call.view != "" {
+			patience = min(patience, viewCheckEvery)
+		}
+		page, err := x.awaitPage(call, patience)
+		if backend.IsSnapshotLost(err) && renewals < mostRenewals && x.session.transaction.snapshot.Catalog == nil {
+			renewals++
+			if err = x.renewSnapshot(call.uses); err == nil {
+				continue
+			}
+		}
+		if backend.IsSnapshotLost(err) {
+			err := sqlstate.Errorf(sqlstate.Conflict, "a range can no longer be read at the snapshot of this call, whose position is still good")
+			err.Hint = sqlstate.RetryHint
+			return page, err
+		}
+		if err != nil || len(page.Changes) > 0 || call.view == "" || page.Snapshot.Catalog == nil {
+			return page, err
+		}
+		if err := x.staleAmong(call.view); err != nil || time.Until(until) <= 0 {
+			return page, err
+		}
+		call.after, x.ctx = page.End, backend.Afresh(ctx)
+	}
+}
+
+// checkFeedFresh fails if a call reads a view that is not being refreshed.
+func (x *execution) checkFeedFresh(call *feedCall) error {
+	if call.view == "" {
+		return nil
+	}
+	return x.checkFresh(call.view)
+}
+
+// awaitPage waits for up to some time. If the statement's plan no longer fits by then, the page has no changes, and leaves them to the next call.
+func (x *execution) awaitPage(call *feedCall, patience time.Duration) (feed.Page, error) {
 	waited := false
-	page, err := x.session.engine.tails.Await(x.ctx, call.Feed, x.snapshot, call.after, call.patience, func() {
+	page, err := x.session.engine.tails.Await(x.ctx, call.Feed, x.snapshot, call.after, patience, func() {
 		waited = true
 		cpu.From(x.ctx).Pause()
 	})
@@ -186,6 +235,10 @@ func (x *execution) awaitChanges(call *feedCall) (feed.Page, error) {
 			return page, errFeedRedefined(call)
 		}
 		return feed.Page{End: call.after}, nil
+	}
+	if page.End.Stamp == call.after.Stamp && call.after.Part != 0 {
+		// The read that it shared has not got as far as this reader.
+		page.End = call.after
 	}
 	x.moveTo(page.Snapshot)
 	return page, x.authorize(x.role)
@@ -229,7 +282,7 @@ func following(run func(*execution) (string, error), flush func() error) func(*e
 				return "", errFeedRedefined(x.feed)
 			}
 			x.moveTo(snapshot)
-			if err := x.authorize(x.role); err != nil {
+			if err := cmp.Or(x.authorize(x.role), x.staleAmong(x.feed.joined...)); err != nil {
 				return "", err
 			}
 		}

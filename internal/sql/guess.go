@@ -43,6 +43,9 @@ func (x *execution) guess(p *Prepared) bool {
 	if c := x.catalog; len(c.Pending) > 0 && commit.Redefining(c, 0, p.statement.concerns(c)) != nil {
 		return false
 	}
+	if !s.engine.freshness.AreKnownFresh(snapshot, p.statement.refreshed) {
+		return false
+	}
 	x.snapshot, s.tookSnapshot = snapshot, true
 	return true
 }

@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"context"
+	"slices"
 	"sync"
 
 	"shoal/internal/sql/parse"
@@ -78,4 +80,23 @@ func (s *Session) Release(p *Prepared) {
 		_ = s.prepared.Resize(s.prepared.Bytes() - p.bytes) // Shrinking cannot fail.
 		_ = s.keepPlan(p, nil)
 	}
+}
+
+// Redescribed returns a copy of a call of shoal.changes whose columns are no longer as they were described, or else nil. A reader repeats
+// that call for ever, and some drivers never prepare it anew. The copy is for a client that is about to be told its columns, and must be released.
+func (s *Session) Redescribed(ctx context.Context, p *Prepared) *Prepared {
+	if p.statement == nil || !p.statement.callsFeed || p.statement.fits(s.newestCatalog()) {
+		return nil
+	}
+	task := s.begin(ctx, p.source.Text)
+	defer s.end(task)
+	fresh := &Prepared{source: p.source, weight: p.weight, declared: p.Parameters}
+	x := s.newExecution(task, p.source, nil)
+	if s.inMessage(x, func() error { return x.describe(fresh) }) != nil {
+		return nil
+	}
+	if x.recycle(fresh); slices.Equal(fresh.Columns, p.Columns) || s.chargePrepared(fresh, p.source) != nil {
+		return nil
+	}
+	return fresh
 }

@@ -36,6 +36,9 @@ type statement struct {
 	showsDefinitions bool
 	// unfilled names a view among those, or under them, that has not been refreshed yet.
 	unfilled string
+	// refreshed names all the refreshed views among them, but one that only its call of shoal.changes reads.
+	refreshed []string
+	callsFeed bool
 
 	parameters []types.Type
 	// usesTables is set if it reads or changes a stored one.
@@ -208,7 +211,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 		return nil, err
 	}
 	p.literals, p.parameters, p.role, p.needs = bound.Literals, bound.Parameters, bound.Role, bound.Needs
-	p.smallReads, p.unfilled = append(p.smallReads, bound.SmallReads...), bound.Unfilled
+	p.smallReads, p.unfilled, p.refreshed = append(p.smallReads, bound.SmallReads...), bound.Unfilled, bound.Refreshed
 	p.relations, p.holdsQuery, p.reads = bound.Relations, true, append(p.reads, bound.Relations...)
 	if c := bound.Change; c != nil && c.Kind == bind.Delete && c.Table.Kind == catalog.SeriesTable {
 		p.audited = audit.Correction
@@ -219,7 +222,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 	p.hasEffects, p.showsDefinitions = hasEffects(bound.Query), p.showsDefinitions || bound.ShowsDefinitions
 	p.changes = p.changes || bound.Change != nil || bound.Locked != nil
 	if bound.Feed != nil {
-		query.feed, p.usesTables = newFeedPlan(p.catalog, bound), true
+		query.feed, p.usesTables, p.callsFeed = newFeedPlan(p.catalog, bound), true, true
 	}
 	if query.locks = bound.Locked != nil; query.locks {
 		width, tables := len(bound.Result), bound.Locked

@@ -141,10 +141,17 @@ func (c *connection) describePortal(name string) error {
 		return nil
 	}
 	p, err := c.portal(name)
-	if err == nil {
-		c.sendDescription(p.statement.Columns, p.sink.formats)
+	if err != nil {
+		return err
 	}
-	return err
+	if c.unopened == p && len(p.sink.formats) <= 1 {
+		if fresh := c.session.Redescribed(c.statement, p.statement); fresh != nil {
+			c.session.Release(p.statement)
+			p.statement, p.sink.columns = fresh, fresh.Columns
+		}
+	}
+	c.sendDescription(p.statement.Columns, p.sink.formats)
+	return nil
 }
 
 func (c *connection) execute(message *pgproto3.Execute) error {

@@ -463,6 +463,22 @@ func TestAStaleStatementFailsAtItsBind(t *testing.T) {
 	}
 }
 
+func TestAPreparedCallOfAFeedOutlivesItsColumnsIfItsPortalIsDescribed(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	must(t, connection, "CREATE TABLE grown (a int PRIMARY KEY, b int) WITH (changes = '1h'); INSERT INTO grown VALUES (1, 2)")
+	exchange(t, connection, &pgproto3.Parse{Name: "feed", Query: "SELECT * FROM shoal.changes('grown')"}, &pgproto3.Sync{})
+	bind, run, sync := &pgproto3.Bind{PreparedStatement: "feed"}, &pgproto3.Execute{}, &pgproto3.Sync{}
+	for _, change := range []string{"ADD c int", "DROP b", "RENAME c TO d", "ALTER d TYPE bigint"} {
+		must(t, connection, "ALTER TABLE grown "+change)
+		if got := exchange(t, connection, bind, &pgproto3.Describe{ObjectType: 'P'}, run, sync); !strings.Contains(got, "CommandComplete") {
+			t.Errorf("after %s, got %s", change, got)
+		}
+		if got := exchange(t, connection, bind, run, sync); !strings.Contains(got, "0A000") {
+			t.Errorf("after %s, a client that knows only the old columns got %s", change, got)
+		}
+	}
+}
+
 // firstWrite discards its input, and calls a function at the start of it.
 type firstWrite struct {
 	once sync.Once

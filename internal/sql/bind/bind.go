@@ -50,6 +50,8 @@ type Statement struct {
 	Change *Change
 	// Unfilled names a view that the statement reads, and that has not been refreshed yet.
 	Unfilled string
+	// Refreshed names the refreshed views that it reads, also through others.
+	Refreshed []string
 	// Feed is set if Query calls shoal.changes.
 	Feed *Feed
 	// Locked has the tables of FOR UPDATE. In Query, a whole row of each follows the result's columns.

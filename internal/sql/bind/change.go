@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -539,6 +540,6 @@ func Arguments(c *catalog.Catalog, source *parse.Statement, nodes []*pg.Node, wa
 		row[i] = b.argument("EXECUTE", node, s, wanted[i])
 	}
 	b.statement.Query = b.fitWidths(&plan.Values{Columns: plan.Map(wanted, b.newColumn), Rows: [][]plan.Expr{row}})
-	b.statement.Literals = b.literals.finish()
+	b.statement.Literals, b.statement.Relations = b.literals.finish(), slices.Collect(maps.Keys(b.uses))
 	return b.statement, nil
 }

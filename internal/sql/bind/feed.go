@@ -37,6 +37,8 @@ var feedArguments = [...]catalog.Column{
 // Feed is a statement's call of shoal.changes.
 type Feed struct {
 	Table *catalog.Table
+	// View names the refreshed view whose rows those are, if any. The call does not count in Statement.Refreshed.
+	View string
 	// Args has one row, with NULL for each argument that is not given.
 	Args plan.Node
 	// Present takes the place of the statement's query if after is NULL. In it the table's rows come before FeedTable's.
@@ -68,9 +70,14 @@ func (b *binder) changes(at int32, call *pg.FuncCall) relation {
 		b.failWithHint(at, pgerrcode.InvalidParameterValue, "Write shoal.changes('work_orders', after => $1).",
 			"the first argument of shoal.changes must be a table's name in quotes, since that decides its columns")
 	}
+	others := slices.Clip(b.statement.Refreshed)
 	table, stored := b.feedSource(at, call.Args[0].GetAConst().GetSval().Sval)
+	b.statement.Refreshed = others
 	if b.statement.Feed == nil {
 		b.statement.Feed = &Feed{Table: table, Args: b.feedArguments(call.Args[1:]), call: call, scans: map[plan.ColumnID]plan.Node{}}
+		if b.catalog.Views[table.Name].IsRefreshed() {
+			b.statement.Feed.View = table.Name
+		}
 	}
 	own := []catalog.Column{feed.PositionColumn: {Name: "position", Type: types.Text}, feed.DiffColumn: {Name: "diff", Type: types.Int4}}
 	definitions := slices.Concat(own, table.Columns)

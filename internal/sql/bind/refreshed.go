@@ -18,6 +18,9 @@ func (b *binder) refreshedView(view *catalog.View) relation {
 	if !view.Refresh.Filled {
 		b.statement.Unfilled = view.Name
 	}
+	if !slices.Contains(b.statement.Refreshed, view.Name) {
+		b.statement.Refreshed = append(b.statement.Refreshed, view.Name)
+	}
 	reads := slices.Clip(b.statement.SmallReads)
 	r := b.scan(&view.Refresh.Rows)
 	through := append(b.guardedViews(), view)

@@ -33,6 +33,8 @@ type Statement struct {
 	User string
 	// Now returns cluster time in Unix microseconds.
 	Now func() int64
+	// Zone is the session's.
+	Zone *types.Zone
 	// Evaluate returns the one value of a query that reads no table.
 	Evaluate func(plan.Node) (types.Value, error)
 	// Columns are those that CREATE TABLE AS takes from its query.

@@ -12,9 +12,11 @@ import (
 	"shoal/internal/sql/settings"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
-const refreshOption = "refresh"
+const refreshOption, zoneOption = "refresh", "timezone"
 
 func isRefresh(item *pg.Node) bool {
 	return item.GetDefElem().Defname == refreshOption && item.GetDefElem().Defnamespace == ""
@@ -39,7 +41,34 @@ func (e *editor) createRefreshed(node *pg.CreateTableAsStmt) error {
 		return err
 	}
 	e.catalog.AddRefresh(view, e.Now())
-	return e.setRefreshOptions(view, slices.DeleteFunc(slices.Clone(into.Options), isViewOption), false)
+	options := slices.DeleteFunc(slices.Clone(into.Options), isViewOption)
+	zone, i := e.Zone, slices.IndexFunc(options, func(item *pg.Node) bool { return item.GetDefElem().Defname == zoneOption })
+	if e.Source.Restored {
+		// A backup names any other zone.
+		zone = nil
+	}
+	if i >= 0 {
+		var err error
+		if zone, err = types.ParseZoneSetting(parse.Word(options[i].GetDefElem().Arg)); err != nil {
+			return err
+		}
+		options = slices.Delete(options, i, i+1)
+	}
+	return cmp.Or(e.setRefreshZone(view, zone), e.setRefreshOptions(view, options, false))
+}
+
+// setRefreshZone has a view's query run in a zone.
+func (e *editor) setRefreshZone(view *catalog.View, zone *types.Zone) error {
+	if offset, isFixed := zone.Fixed(); isFixed && offset == 0 {
+		return nil
+	}
+	if e.catalog.ClusterVersion < version.V8 {
+		err := sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "a refreshed view can run in the time zone %s only after shoal upgrade finalize", zone.Name())
+		err.Hint = "Until then, SET timezone = 'UTC' first, and name the zone in the query, as in ts AT TIME ZONE 'Europe/Berlin'."
+		return err
+	}
+	view.Refresh.Zone = zone.Name()
+	return nil
 }
 
 func (e *editor) setRefreshOptions(view *catalog.View, options []*pg.Node, reset bool) (err error) {

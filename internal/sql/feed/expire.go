@@ -104,10 +104,17 @@ func (e *Expirer) free(ctx context.Context, log Log, p *progress) error {
 		case !table.Feed.IsOn():
 			freed = snapshot.Stamp
 		}
-		page, err := readLog(ctx, e.Reader, snapshot, log.Table, []keys.Span{log.Span}, Position{p.through, snapshot.Stamp}, freed, pageBytes)
+		page, err := readLog(ctx, e.Reader, snapshot, log.Table, []keys.Span{log.Span}, Position{Stamp: p.through, ReadAt: freed}, freed, pageBytes)
 		if err != nil {
 			return err
 		}
+		// Only its entry tells that a change was uncertain, so that stays for as long as a position may have missed it.
+		for _, d := range page.doubts {
+			if table.Feed.IsOn() {
+				freed = min(freed, d.first-1)
+			}
+		}
+		page.Changes, page.End.Stamp = page.Changes[:page.countUpTo(freed)], min(page.End.Stamp, freed)
 		deletions := make([]backend.Mutation, len(page.Changes))
 		for i, c := range page.Changes {
 			deletions[i] = backend.Mutation{Table: keyspace.LogTable(log.Table), Device: c.Device, RowKey: changelog.Key(c.Stamp, c.Key), Old: []types.Value{}, Seen: snapshot.Stamp}

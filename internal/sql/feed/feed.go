@@ -9,11 +9,9 @@ package feed
 import (
 	"fmt"
 	"hash/crc32"
-	"strings"
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/settings"
 	"shoal/internal/values/catalog"
@@ -28,8 +26,10 @@ type Feed struct {
 	Table *catalog.Table
 	// Plants is nil for all.
 	Plants catalog.Plants
+	// IsShare says that the reader has asked for only those plants, and so has no use for the others.
+	IsShare bool
 	// tag ends its positions. No other feed has it, nor this one once it may have missed a change.
-	// A position of all plants, which has wholeTag, is also good for some.
+	// A position of all plants, which has wholeTag, is also good for a share.
 	tag, wholeTag uint32
 }
 
@@ -43,38 +43,7 @@ func Of(c *catalog.Catalog, table *catalog.Table, plants catalog.Plants) Feed {
 	for _, plant := range plants {
 		identity = wire.AppendBytes(identity, plant)
 	}
-	return Feed{table, plants, max(crc32.ChecksumIEEE(identity), 1), max(whole, 1)}
-}
-
-// Position says that a reader has all the changes up to Stamp, as a snapshot at ReadAt showed them. The zero Position has none.
-type Position struct{ Stamp, ReadAt topology.Stamp }
-
-// PositionOf returns that of a reader who has all of a snapshot.
-func PositionOf(s backend.Snapshot) Position { return Position{s.Stamp, s.Stamp} }
-
-// Format returns the text of a position. Those that one reader gets sort in their order.
-func (f Feed) Format(p Position) string {
-	return fmt.Sprintf("%016x-%08x-%x", uint64(p.Stamp), f.tag, uint64(p.ReadAt-p.Stamp))
-}
-
-const startAgain = "Call shoal.changes with after => NULL, put its rows in the place of what you have, and go on from their position."
-
-// Parse undoes Format.
-func (f Feed) Parse(text string) (Position, error) {
-	text = strings.TrimSpace(text)
-	var stamp, later topology.Stamp
-	given := f
-	_, err := fmt.Sscanf(text, "%16x-%8x-%x", &stamp, &given.tag, &later)
-	switch p := (Position{stamp, stamp + later}); {
-	case err != nil || p.ReadAt < stamp || given.Format(p) != text:
-		err := sqlstate.Errorf(pgerrcode.InvalidParameterValue, "%.80q is not a position", text)
-		err.Hint = "Give the position of the last row that shoal.changes returned, NULL to start with the present rows, or 'now' to start without them."
-		return p, err
-	case given.tag != f.tag && given.tag != f.wholeTag:
-		return p, f.errEnded()
-	default:
-		return p, nil
-	}
+	return Feed{Table: table, Plants: plants, tag: max(crc32.ChecksumIEEE(identity), 1), wholeTag: max(whole, 1)}
 }
 
 func errDoubted() error {

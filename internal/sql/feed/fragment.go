@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 
@@ -72,7 +73,7 @@ type doubts []doubt
 
 // touch reports whether a position may lack a change.
 func (all doubts) touch(p Position) bool {
-	return slices.ContainsFunc(all, func(d doubt) bool { return d.first <= p.Stamp && p.ReadAt <= d.through })
+	return slices.ContainsFunc(all, func(d doubt) bool { return d.first <= p.last() && p.ReadAt <= d.through })
 }
 
 func (all doubts) with(d doubt) doubts {
@@ -174,6 +175,9 @@ func (e *excerpt) merge(results []byte) error {
 	return in.Err()
 }
 
+// noReadings is the cutoff of a reader of the log alone, from which no freeing of readings takes anything.
+const noReadings = math.MaxInt64
+
 var errNoLog = errors.New("this store keeps no log of changes")
 
 // Execute is scan.Executor's for the fragments that read a feed. It covers all its views.
@@ -202,7 +206,7 @@ func Execute(encoded, args []byte, views []scan.View, out []byte) ([]byte, error
 
 // narrow says what a read of a table's log needs of some views.
 func narrow(views []scan.View, table catalog.TableID) {
-	scan.Narrow(views, scan.TableScope{Table: table, Cutoff: catalog.NoCutoff})
+	scan.Narrow(views, scan.TableScope{Table: table, Cutoff: noReadings})
 }
 
 func eachLog(view scan.View, visit func(scan.ChangeBatch) error) error {

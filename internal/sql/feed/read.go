@@ -85,6 +85,10 @@ func readLog(ctx context.Context, reader backend.Reader, snapshot backend.Snapsh
 	for bytes, share, window := 0, room/firstShare, through; from.stamp <= through && len(spans) > 0; share = room {
 		e := excerpt{table: table, from: from, end: place{stamp: min(from.stamp+window, through+1)}, room: room, readAt: after.ReadAt, doubts: page.doubts}
 		stats, err := reader.Read(ctx, &backend.Read{Snapshot: snapshot, Spans: spans, Fragment: fragment, Args: e.appendRequest(nil, share)}, e.merge)
+		if sqlstate.Is(err, sqlstate.SnapshotTooOld) && !backend.IsSnapshotLost(err) {
+			// To a reader that code means that its position has ended.
+			err = backend.ErrSnapshotLost
+		}
 		if err != nil {
 			return Page{}, err
 		}
@@ -103,7 +107,7 @@ func readLog(ctx context.Context, reader backend.Reader, snapshot backend.Snapsh
 			through = first
 		}
 	}
-	page.Changes, page.End = page.Changes[:page.countUpTo(through)], Position{through, snapshot.Stamp}
+	page.Changes, page.End = page.Changes[:page.countUpTo(through)], Position{Stamp: through, ReadAt: snapshot.Stamp}
 	return page, nil
 }
 

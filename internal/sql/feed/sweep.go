@@ -87,7 +87,7 @@ func (s sweep) append(dst []byte) []byte {
 
 func readSweep(in *wire.Reader) sweep {
 	stamp := func() topology.Stamp { return topology.Stamp(in.Uint()) }
-	return sweep{catalog.TableID(in.Uint()), Position{stamp(), stamp()}, stamp(), readPlace(in), int(in.Uint())}
+	return sweep{catalog.TableID(in.Uint()), Position{Stamp: stamp(), ReadAt: stamp()}, stamp(), readPlace(in), int(in.Uint())}
 }
 
 // executeSweep gives for each view the end of its span, and an excerpt. Those share the room.

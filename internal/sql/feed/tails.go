@@ -125,7 +125,7 @@ func (t *Tails) join(f Feed, w *waiter) {
 		go t.follow(own)
 	}
 	if own.quiet <= w.after.Stamp && w.after.Stamp < own.end.Stamp {
-		w.after = Position{own.end.Stamp, min(w.after.ReadAt, own.end.ReadAt)}
+		w.after = Position{Stamp: own.end.Stamp, ReadAt: min(w.after.ReadAt, own.end.ReadAt)}
 	}
 	own.waiters = append(own.waiters, w)
 	select {
@@ -168,7 +168,7 @@ func (t *Tails) poll(own *tail, waiting []*waiter) (_ []*waiter, pause time.Dura
 	ctx, began := backend.Afresh(context.Background()), time.Now()
 	from := waiting[0].after
 	for _, w := range waiting {
-		from = Position{min(from.Stamp, w.after.Stamp), min(from.ReadAt, w.after.ReadAt)}
+		from = Position{Stamp: min(from.Stamp, w.after.Stamp), ReadAt: min(from.ReadAt, w.after.ReadAt)}
 	}
 	var page Page
 	snapshot, err := t.Reader.Snapshot(ctx)

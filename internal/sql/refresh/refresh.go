@@ -146,6 +146,12 @@ type viewRefresher struct {
 	// These are compiled when they are first needed under a version of the catalog.
 	version                       uint64
 	query, storedRows, stateQuery *exec.Query
+	// zone is the query's, and sources names the refreshed views that it reads.
+	zone      *types.Zone
+	sources   []string
+	freshness Freshness
+	// room is nil outside the schedule.
+	room *claim
 }
 
 func viewByID(c *catalog.Catalog, id catalog.TableID) *catalog.View {
@@ -203,7 +209,7 @@ func (v *viewRefresher) run(ctx context.Context, compiled **exec.Query, logical 
 		}
 	}
 	env := exec.Env{
-		Functions: &builtin.Env{Now: v.snapshot.Now, StatementStart: v.snapshot.Now},
+		Functions: &builtin.Env{Now: v.snapshot.Now, StatementStart: v.snapshot.Now, Zone: v.zone},
 		Reader:    v.Reader, Snapshot: v.snapshot, Memory: &memory.Owner{Budget: v.Memory, User: User},
 	}
 	return (*compiled).Run(ctx, &env, func(rows [][]types.Value) error {
@@ -226,6 +232,11 @@ func (v *viewRefresher) bind() (plan.Node, error) {
 	if bound.Unfilled != "" {
 		return nil, ErrUnfilled(bound.Unfilled)
 	}
+	if v.sources = bound.Refreshed; v.view.Refresh.Zone != "" {
+		if v.zone, err = types.LoadZone(v.view.Refresh.Zone); err != nil {
+			return nil, err
+		}
+	}
 	plan.Visitor{Node: func(n plan.Node) {
 		if scan, ok := n.(*plan.Scan); ok && (slices.Contains(c.Restoring, scan.Table.ID) || slices.Contains(c.Restoring, scan.Table.Rejected)) {
 			err = sqlstate.Errorf(sqlstate.Unavailable, "table %q is being restored", scan.Table.Name)
@@ -243,6 +254,12 @@ func (v *viewRefresher) refresh(ctx context.Context, alwaysSaves bool) error {
 	held := v.Memory.Reserve(memory.Results, User)
 	defer held.Release()
 	changes, count, failure := v.difference(ctx, &held)
+	if errors.Is(failure, errCrowded) || memory.IsShortage(failure) && v.room != nil && !v.room.hasAll() {
+		return errCrowded
+	}
+	if failure == nil {
+		failure = v.freshness.Check(ctx, v.Refresher, v.snapshot, v.sources)
+	}
 	if failure != nil {
 		return v.saveFailure(ctx, failure)
 	}
@@ -302,6 +319,13 @@ func (v *viewRefresher) saveFailure(ctx context.Context, failure error) error {
 	return failure
 }
 
+func (v *viewRefresher) grow(held *memory.Reservation, bytes int) error {
+	if v.room != nil && !v.room.cover(held.Bytes()+int64(bytes)) {
+		return errCrowded
+	}
+	return held.Grow(int64(bytes))
+}
+
 type rowID struct {
 	device keys.Key
 	key    string
@@ -320,7 +344,7 @@ func (v *viewRefresher) difference(ctx context.Context, held *memory.Reservation
 		var id rowID
 		id.device, id.key = table.Key(row)
 		stored[id] = true
-		return held.Grow(rowBytes)
+		return v.grow(held, rowBytes)
 	})
 	if err != nil {
 		return nil, 0, err
@@ -346,7 +370,7 @@ func (v *viewRefresher) difference(ctx context.Context, held *memory.Reservation
 			return nil
 		}
 		changes = append(changes, backend.Mutation{Table: table.ID, Device: id.device, RowKey: id.key, New: row, Blind: true})
-		return held.Grow(int64(rowBytes + types.RowFootprint(row)))
+		return v.grow(held, rowBytes+types.RowFootprint(row))
 	})
 	for id := range stored {
 		changes = append(changes, backend.Mutation{Table: table.ID, Device: id.device, RowKey: id.key, Old: []types.Value{}, Seen: v.snapshot.Stamp, Blind: true})

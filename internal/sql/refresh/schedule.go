@@ -16,8 +16,8 @@ import (
 const (
 	// Period is how often a node looks whether it is the one to refresh, and which views there are.
 	Period = 200 * time.Millisecond
-	// A refresh that has failed is tried again after retryAfter at most.
-	retryAfter = time.Second
+	// A refresh that has failed is tried again after firstRetry, and then ever later up to lastRetry, unless its period is shorter.
+	firstRetry, lastRetry = time.Second, 16 * time.Second
 )
 
 // Schedule refreshes each view as often as it asks, for as long as the node is the one to.
@@ -58,13 +58,13 @@ func (s *Schedule) Lag() (lag time.Duration) {
 	return lag
 }
 
-// Run returns once there are no views, the node is no longer elected, or ctx has ended. No view waits for another.
+// Run returns once there are no views, the node is no longer elected, or ctx has ended. Only large views wait for one another.
 func (s *Schedule) Run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	var all sync.WaitGroup
 	defer all.Wait()
 	defer stop()
-	turns := map[catalog.TableID]*turn{}
+	turns, shared := map[catalog.TableID]*turn{}, newRoom(s.Memory)
 	for views := s.Schema.Catalog().RefreshedViews(); len(views) > 0 && s.IsElected(); views = s.Schema.Catalog().RefreshedViews() {
 		next := make(map[catalog.TableID]*turn, len(views))
 		for _, view := range views {
@@ -78,7 +78,7 @@ func (s *Schedule) Run(ctx context.Context) error {
 			own, stop := context.WithCancel(ctx)
 			t := &turn{every: view.Refresh.Every, stop: stop, unfilled: make(chan struct{})}
 			next[view.ID] = t
-			all.Go(func() { s.repeat(own, t, view) })
+			all.Go(func() { s.repeat(own, t, view, shared) })
 		}
 		for _, t := range turns {
 			t.stop()
@@ -90,22 +90,25 @@ func (s *Schedule) Run(ctx context.Context) error {
 	return nil
 }
 
-func (s *Schedule) repeat(ctx context.Context, t *turn, view *catalog.View) {
+func (s *Schedule) repeat(ctx context.Context, t *turn, view *catalog.View, shared room) {
 	t.dueAt.Store(int64(wait.Uptime()))
 	s.running.Store(t, nil)
 	defer s.running.Delete(t)
-	v, failing := &viewRefresher{Refresher: s.Refresher, id: view.ID}, false
-	for {
+	v, failing := &viewRefresher{Refresher: s.Refresher, id: view.ID, room: &claim{room: shared}}, false
+	for retry := firstRetry; v.room.enter(ctx) == nil; {
 		began, task := wait.Uptime(), s.CPU.Start(ctx, User)
 		err := v.refresh(backend.Afresh(task), false)
 		task.Pause()
+		if v.room.leave(err); errors.Is(err, errCrowded) {
+			continue
+		}
 		pause := t.every
 		var unfilled <-chan struct{}
 		switch s.Refreshes.Add(1); {
 		case ctx.Err() != nil:
 			return
 		case err == nil:
-			failing, unfilled = false, t.unfilled
+			failing, unfilled, retry = false, t.unfilled, firstRetry
 			t.dueAt.Store(int64(began + t.every))
 		case isOvertaken(err), errors.Is(err, ErrDropped):
 			pause = min(pause, Period)
@@ -113,7 +116,7 @@ func (s *Schedule) repeat(ctx context.Context, t *turn, view *catalog.View) {
 			if s.Failures.Add(1); !failing {
 				s.Log.Warn("a materialized view cannot be refreshed, and keeps its rows", "view", view.Name, "error", err)
 			}
-			failing, pause = true, min(pause, retryAfter)
+			failing, pause, retry = true, min(pause, retry), min(2*retry, lastRetry)
 		}
 		// A view that takes longer than its period still leaves the cluster some rest.
 		took := wait.Uptime() - began

@@ -234,6 +234,9 @@ func createView(c *catalog.Catalog, noun string, view *catalog.View, isOld bool)
 	}
 	if r := &view.Refresh; view.IsRefreshed() {
 		options = append(options, "refresh = "+literal(settings.FormatRetention(r.Every)), "changes = "+literal(settings.FormatRetention(r.Rows.Feed.Period)))
+		if r.Zone != "" {
+			options = append(options, "timezone = "+literal(r.Zone))
+		}
 	}
 	if isOld {
 		options = append(options, catalog.UnrevisedOption)

@@ -5,6 +5,7 @@ import (
 
 	"shoal/internal/sql/settings"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
@@ -14,6 +15,13 @@ type refreshedRow struct {
 	*catalog.View
 	catalog.RefreshState
 	now int64
+}
+
+func (r refreshedRow) trouble() string {
+	if r.Failure == "" && r.At != 0 && r.Refresh.IsStale(r.RefreshState, r.now) {
+		return "its refreshes are far behind"
+	}
+	return r.Failure
 }
 
 func refreshedViews() *View {
@@ -27,10 +35,17 @@ func refreshedViews() *View {
 		}}
 	}
 	view := newView(catalog.ReadRole, func(s Session) (list []refreshedRow, _ error) {
+		var outage error
 		for _, view := range s.Catalog().RefreshedViews() {
-			state, err := s.RefreshState(view)
-			if err != nil {
-				return nil, err
+			var state catalog.RefreshState
+			if outage == nil {
+				state, outage = s.RefreshState(view)
+			}
+			if sqlstate.Is(outage, sqlstate.Unavailable) {
+				// shoal status reads this while majorities are down.
+				state.Failure = "its state cannot be read: " + sqlstate.From(outage).Message
+			} else if outage != nil {
+				return nil, outage
 			}
 			list = append(list, refreshedRow{view, state, s.Clock()})
 		}
@@ -44,7 +59,7 @@ func refreshedViews() *View {
 		ifRefreshed("duration_ms", types.Float8, func(r refreshedRow) types.Value { return types.NewFloat(float64(r.Took) / float64(time.Millisecond)) }),
 		ifRefreshed("rows", types.Int8, func(r refreshedRow) types.Value { return types.NewInt(r.Rows) }),
 		id("node_id", func(r refreshedRow) topology.NodeID { return r.Node }),
-		optional("error", func(r refreshedRow) string { return r.Failure }),
+		optional("error", refreshedRow.trouble),
 	)
 	view.ShowsCatalog = true
 	return view

@@ -2,6 +2,7 @@ package memory
 
 import (
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"shoal/internal/values/sqlstate"
@@ -134,6 +135,8 @@ const idleRatio = 32
 // largestLocked returns the most that one reservation can hold when it is the only one.
 func (b *Budget) largestLocked() int64 { return b.workLimitLocked() / (userRatio + 1) * userRatio }
 
+const shortage = "out of memory: other work holds"
+
 func (r *Reservation) refusalLocked(bytes int64) error {
 	b := r.budget
 	b.refusals++
@@ -150,6 +153,11 @@ func (r *Reservation) refusalLocked(bytes int64) error {
 	}
 	b.shortages++
 	chief := Use(slices.Index(b.byUse[:], slices.Max(b.byUse[:])))
-	return sqlstate.Errorf(sqlstate.Overloaded, "out of memory: other work holds %s of the node's %s, chiefly for %s, and %s of that is this user's; try again",
+	return sqlstate.Errorf(sqlstate.Overloaded, shortage+" %s of the node's %s, chiefly for %s, and %s of that is this user's; try again",
 		format(b.reserved-r.drawn), format(b.limit), chief, format(b.byUser[r.user]-r.drawn))
+}
+
+// IsShortage reports whether an error is the refusal of a reservation that other work was in the way of, here or on another node.
+func IsShortage(err error) bool {
+	return sqlstate.Is(err, sqlstate.Overloaded) && strings.HasPrefix(sqlstate.From(err).Message, shortage)
 }

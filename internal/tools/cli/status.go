@@ -46,6 +46,7 @@ const (
 				CASE WHEN zones < 3 THEN 'use three zones' ELSE 'they spread again by themselves once three zones are up' END)
 			FROM shoal.nodes, (SELECT count(*) FILTER (WHERE keeper) AS total, count(DISTINCT zone) AS zones FROM shoal.nodes WHERE state <> 'removed') counts
 			WHERE keeper AND zones > 1 GROUP BY zone, total, zones HAVING 2 * count(*) > total
+		UNION ALL SELECT format('the view %s is not being refreshed: %s', name, error) FROM shoal.refreshed_views WHERE error IS NOT NULL
 		UNION ALL SELECT format('%s stay under %s only because another copy of this cluster may need them; if there is none, run SELECT shoal.claim_archive()',
 				pg_size_pretty(unclaimed_bytes), place)
 			FROM shoal.archives WHERE unclaimed_bytes > 0`

@@ -19,6 +19,8 @@ type Refresh struct {
 	State Table
 	// Filled is set once a refresh has been saved.
 	Filled bool `json:",omitzero"`
+	// Zone names the one in which the query runs, unless that is UTC. It needs cluster version 8.
+	Zone string `json:",omitzero"`
 }
 
 // DefaultViewChanges is the period of a refreshed view's feed, unless it is given another.
@@ -91,6 +93,23 @@ type RefreshState struct {
 	// Node has made the last attempt, and Failure is empty unless that failed.
 	Node    topology.NodeID
 	Failure string
+}
+
+// A view is stale once its next refresh is overdue by failingGrace, if the last has failed. Otherwise it gets behindGrace
+// or its own period, and a few times what a refresh takes. Both outlast a change of the node that refreshes.
+const failingGrace, behindGrace = 5 * time.Second, 15 * time.Second
+
+func (r *Refresh) overdue(at, now int64) time.Duration {
+	return time.UnixMicro(now).Sub(time.UnixMicro(at)) - r.Every
+}
+
+// MayBeStale reports whether a view that has been refreshed at some time can be stale by now.
+func (r *Refresh) MayBeStale(at, now int64) bool { return r.overdue(at, now) > failingGrace }
+
+// IsStale reports whether a view is failing or far behind.
+func (r *Refresh) IsStale(s RefreshState, now int64) bool {
+	const refreshes = 4
+	return r.MayBeStale(s.At, now) && (s.Failure != "" || r.overdue(s.At, now) > max(behindGrace, r.Every)+refreshes*s.Took)
 }
 
 // Row returns the state as it is stored.

@@ -30,6 +30,9 @@ type replay struct {
 	sum     float64
 }
 
+// commitOf returns the part of a position that the rows of one commit share.
+func commitOf(position string) string { return position[:min(len(position), 16)] }
+
 // inTable stands for the position of the table's own rows.
 const inTable = "table"
 
@@ -83,8 +86,8 @@ func (p *replay) judge(h *history.History, who string, rows [][]string) {
 			continue
 		}
 		p.rows[content], p.sum = p.rows[content]+diff, p.sum+float64(diff)*fleet.Number(row[3])
-		switch ends := i+1 == len(rows) || rows[i+1][0] != position; {
-		case position < p.position || position == from && diff != 0:
+		switch ends := i+1 == len(rows) || !strings.HasPrefix(rows[i+1][0], commitOf(position)); {
+		case position < p.position || commitOf(position) == commitOf(from) && diff != 0:
 			violate("feed-order", "%v follows %s", row, p.position)
 			return
 		case p.rows[content] < 0:
