@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sort"
 	"strconv"
+	"sync/atomic"
 
 	"shoal/internal/server/ingest"
 	"shoal/internal/server/lineproto"
@@ -35,7 +36,11 @@ type Delivery struct {
 	IsKept, IsOwed bool
 	// doubtful, unless it is 0, is the time of its lines that may repeat another message's.
 	Doubtful int64
+	// Withdrawn, unless it is nil, is set once the message has passed to another reader.
+	Withdrawn *atomic.Bool
 }
+
+func (d Delivery) isWithdrawn() bool { return d.Withdrawn != nil && d.Withdrawn.Load() }
 
 // AnyTime makes all of a delivery's lines doubtful.
 const AnyTime = -1
@@ -78,8 +83,9 @@ func (b *Batch) Record(topic string, text []byte, cause error) {
 	}
 }
 
-// Add copies in another batch, which has no deliveries.
+// Add copies in another batch.
 func (b *Batch) Add(other *Batch) {
+	b.addDeliveries(other)
 	b.Lines, b.Refused = append(b.Lines, other.Lines...), append(b.Refused, other.Refused...)
 	b.Refused, b.refusedBytes = b.Refused[:min(len(b.Refused), lineproto.MaxBadLines)], b.refusedBytes+other.refusedBytes
 	b.Counts.add(other.Counts)
@@ -90,11 +96,31 @@ func (b *Batch) followedBy(next *Batch) *Batch {
 	if len(b.Lines) == 0 {
 		return next
 	}
+	b.addDeliveries(next)
+	return &Batch{Lines: append(b.Lines, next.Lines...), Deliveries: b.Deliveries}
+}
+
+// addDeliveries comes before the adding of another batch's lines.
+func (b *Batch) addDeliveries(next *Batch) {
 	for _, d := range next.Deliveries {
 		d.From, d.To = d.From+len(b.Lines), d.To+len(b.Lines)
 		b.Deliveries = append(b.Deliveries, d)
 	}
-	return &Batch{Lines: append(b.Lines, next.Lines...), Deliveries: b.Deliveries}
+}
+
+// withoutWithdrawn returns the lines and deliveries that are still this reader's.
+func (b *Batch) withoutWithdrawn() *Batch {
+	left, from := new(Batch), 0
+	for _, d := range b.Deliveries {
+		if left.Lines, from = append(left.Lines, b.Lines[from:d.From]...), d.To; !d.isWithdrawn() {
+			start := len(left.Lines)
+			left.Lines = append(left.Lines, b.Text(d.Span)...)
+			d.Span = Span{start, len(left.Lines)}
+			left.Deliveries = append(left.Deliveries, d)
+		}
+	}
+	left.Lines = append(left.Lines, b.Lines[from:]...)
+	return left
 }
 
 // Entries returns each of its lines. One can have line breaks in its strings.

@@ -73,6 +73,12 @@ type Poster struct {
 	hasAllClaims    bool
 	claimsRefusedAt time.Time
 
+	// Confirm, if it is set, fails unless the broker still counts this reader as the holder of all that has not been withdrawn.
+	Confirm func(context.Context) error
+	// sending has the deliveries that are being saved, and openUntil is when the deadline passes of a try that has no answer.
+	sending   []Delivery
+	openUntil atomic.Pointer[time.Time]
+
 	// Waiting has the lines that the cluster has deferred, and waitsFor says why, if there are any.
 	Waiting  Batch
 	WaitsFor string
@@ -161,6 +167,8 @@ func (p *Poster) request(ctx context.Context, method, path string, body []byte, 
 			if err = r.err(); atStart && r.status < http.StatusInternalServerError {
 				return nil, err
 			}
+		case errors.Is(err, errWithdrawn):
+			return nil, err
 		case atStart && IsUnverified(err):
 			return nil, fmt.Errorf("%w; give --ca", err)
 		}
@@ -218,12 +226,22 @@ func (p *Poster) try(ctx context.Context, method, path string, body []byte, time
 	if err != nil {
 		return nil, err
 	}
+	p.openUntil.Store(new(time.Now().Add(timeout)))
+	if err := p.checkHeld(ctx); err != nil {
+		p.closeFence()
+		return nil, err
+	}
 	r, err := p.send(ctx, method, path, body, timeout, deadline)
 	// A proxy may give up on a node that still has the post.
 	if failure, _ := errors.AsType[*net.OpError](err); failure != nil && failure.Op == "dial" || err == nil && (r.status < http.StatusInternalServerError || r.Code != "") {
-		p.fence.Close()
+		p.closeFence()
 	}
 	return r, err
+}
+
+func (p *Poster) closeFence() {
+	p.fence.Close()
+	p.openUntil.Store(nil)
 }
 
 func (p *Poster) send(ctx context.Context, method, path string, body []byte, timeout time.Duration, deadline topology.Stamp) (*reply, error) {

@@ -55,17 +55,28 @@ func (p *Poster) newSaving(b *Batch) *saving { return &saving{Poster: p, Batch: 
 
 // Save posts a batch behind the lines that wait, and returns the ids of the messages of which nothing is left.
 // After an error, all of the lines wait.
-func (p *Poster) Save(ctx context.Context, b *Batch) (saved []uint16, _ error) {
+func (p *Poster) Save(ctx context.Context, b *Batch) (saved []uint16, err error) {
 	if waiting := min(len(p.Waiting.Lines), BatchBytes); waiting > 0 {
 		// The more there is to read again, the longer the node is spared.
 		Pause(ctx, RetryPause*time.Duration(waiting)/BatchBytes)
 	}
 	notes := Batch{Refused: b.Refused, Counts: b.Counts}
-	s := p.newSaving(p.Waiting.followedBy(b))
-	p.Waiting = Batch{Lines: s.Lines, Deliveries: s.Deliveries}
-	if s.notes = notes; len(notes.Refused) > 0 {
+	if len(notes.Refused) > 0 {
 		p.note(notes.Refused[0].Reason)
 	}
+	defer func() { p.sending = nil }()
+	for all := p.Waiting.followedBy(b); ; all = all.withoutWithdrawn() {
+		s := p.newSaving(all)
+		s.notes, p.sending = notes, all.Deliveries
+		p.Waiting = Batch{Lines: all.Lines, Deliveries: all.Deliveries}
+		if saved, err = s.save(ctx); !errors.Is(err, errWithdrawn) {
+			return saved, err
+		}
+	}
+}
+
+func (s *saving) save(ctx context.Context) (saved []uint16, _ error) {
+	p := s.Poster
 	if err := s.postAll(ctx); err != nil {
 		return nil, err
 	}

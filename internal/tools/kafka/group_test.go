@@ -138,3 +138,45 @@ func TestATopicThatIsMadeAgainIsReadFromItsStart(t *testing.T) {
 	r.awaitCommitted(3)
 	r.expect("SELECT sum(value)::text FROM readings", "15")
 }
+
+func TestAPartitionsFormerOwnerBringsNoReadingBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 2)
+	r.config.Patience = time.Hour
+	direct := r.config
+	g, producer := r.gate(), r.producer(kgo.RecordPartitioner(kgo.ManualPartitioner()))
+	sendToBoth := func(value int) {
+		for partition := range int32(2) {
+			each := record(fmt.Sprint("p/l/d", partition), fmt.Sprintf(`{"ts": %d, "a": %[1]d}`, sent.Unix()+int64(value)))
+			each.Partition = partition
+			r.must(producer.ProduceSync(t.Context(), each).FirstErr())
+		}
+	}
+	r.start()
+	sendToBoth(0)
+	r.awaitCommitted(2)
+	g.isShut.Store(true)
+	sendToBoth(1)
+	r.await(func() bool { return g.refused.Load() > 0 })
+	r.config = direct
+	r.start()
+	r.awaitCommitted(3)
+	r.rows("TRUNCATE readings")
+	g.isShut.Store(false)
+	r.awaitCommitted(4)
+	r.expect("SELECT count(*)::text FROM readings", "1")
+}
+
+func TestAMemberPostsNothingUnlessTheBrokerStillCountsIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	stop := r.start()
+	r.send(placed(0, 0, `{"a": 1}`))
+	r.awaitCommitted(1)
+	_, err := stop()
+	r.must(err)
+	outsider := membership{client: r.producer(), group: group}
+	if err := outsider.confirm(t.Context()); err == nil {
+		t.Error("a client that is no member was confirmed")
+	}
+}

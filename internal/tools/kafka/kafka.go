@@ -113,6 +113,7 @@ func (c *consumer) join() (err error) {
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(),
 		kgo.FetchMaxBytes(fetchBytes), kgo.FetchMaxWait(fetchWait), kgo.MetadataMaxAge(findTopicsEvery),
 	})...)
+	c.poster.Confirm = (&membership{client: c.client, group: c.Group}).confirm
 	return err
 }
 

@@ -41,6 +41,7 @@ func (l *lane) decodeAll(ctx context.Context) error {
 		l.out = bridge.Batch{Lines: l.out.Lines[:0]}
 		for _, record := range l.records {
 			l.decode(record)
+			l.deliver(record.partition)
 		}
 		if len(l.records) == 0 {
 			return nil
@@ -51,6 +52,17 @@ func (l *lane) decodeAll(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// deliver says that the lines since the last delivery are a partition's. A commit stands for all of them.
+func (l *lane) deliver(p *partition) {
+	all, from := l.out.Deliveries, 0
+	if n := len(all); n > 0 && all[n-1].Withdrawn == &p.withdrawn {
+		all, from = all[:n-1], all[n-1].From
+	} else if n > 0 {
+		from = all[n-1].To
+	}
+	l.out.Deliveries = append(all, bridge.Delivery{Span: bridge.Span{From: from, To: len(l.out.Lines)}, IsKept: true, Withdrawn: &p.withdrawn})
 }
 
 func (l *lane) decode(a *arrival) {

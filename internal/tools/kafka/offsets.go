@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -38,6 +39,8 @@ type partition struct {
 	next int64
 	// saved and committed are under the lock of offsets.
 	saved, committed position
+	// withdrawn is set once it is no longer assigned.
+	withdrawn atomic.Bool
 }
 
 // position is a place in a partition.
@@ -83,7 +86,11 @@ func (o *offsets) options() []kgo.Opt {
 		}),
 		kgo.OnPartitionsRevoked(func(ctx context.Context, client *kgo.Client, revoked map[string][]int32) {
 			o.commit(ctx, client)
-			o.drop(revoked)
+			if o.drop(revoked) {
+				waiting, stop := context.WithTimeout(ctx, sessionTimeout)
+				defer stop()
+				o.poster.AwaitLastTry(waiting)
+			}
 		}),
 		kgo.OnPartitionsLost(func(_ context.Context, _ *kgo.Client, lost map[string][]int32) { o.drop(lost) }),
 	}
@@ -116,15 +123,20 @@ func (o *offsets) partition(topic string, number int32) *partition {
 	return o.assigned[id]
 }
 
-// drop forgets some partitions. What is still saved of them, their next owner saves again.
-func (o *offsets) drop(partitions map[string][]int32) {
+// drop forgets some partitions, and reports whether it had any. What is not committed of them is their next owner's to save.
+func (o *offsets) drop(partitions map[string][]int32) (had bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for topic, numbers := range partitions {
 		for _, number := range numbers {
-			delete(o.assigned, partitionID{topic, number})
+			if p := o.assigned[partitionID{topic, number}]; p != nil {
+				p.withdrawn.Store(true)
+				delete(o.assigned, p.partitionID)
+				had = true
+			}
 		}
 	}
+	return had
 }
 
 // dropTopic forgets one that is gone. Its offsets would skip the records of a new one with its name.

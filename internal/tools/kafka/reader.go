@@ -148,8 +148,6 @@ func (r *reader) decodeSome(ctx context.Context, polled []arrival) (next *parcel
 		next.Add(&l.out)
 		l.records = l.records[:0]
 	}
-	// A commit stands for all of them.
-	next.Deliveries = []bridge.Delivery{{Span: bridge.Span{To: len(next.Lines)}, IsKept: true}}
 	return next, polled, err
 }
 
