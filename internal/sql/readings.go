@@ -3,11 +3,14 @@ package sql
 import (
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/audit"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/load"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
@@ -80,6 +83,10 @@ func (c *change) insertReadings(x *execution) error {
 	}
 	if l.Alone {
 		x.noteSaved()
+	} else if t := &x.session.transaction; c.OnConflict == bind.DoUpdate && t.snapshot.Catalog != nil && slices.Contains(t.read, c.Table.ID) {
+		err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "a REPEATABLE READ transaction cannot correct readings of %q once it has read that", c.Table.Name)
+		err.Hint = "Its commit could not tell whether another has corrected them since. Use READ COMMITTED, and first read a common row FOR UPDATE."
+		return err
 	}
 	if !c.returns {
 		return nil

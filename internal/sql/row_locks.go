@@ -22,6 +22,7 @@ func (x *execution) answerLocking(query *program, width int, tables []*catalog.T
 		return err
 	}
 	writes, holds := &x.session.transaction.Writes, !x.alone()
+	x.session.transaction.GuardsReadings = true
 	// All are held before any is sent, since a portal's transaction may go on while it is open.
 	var result [][]types.Value
 	err = x.query(query, func(rows [][]types.Value) error {

@@ -58,6 +58,7 @@ func (s *Session) save(ctx context.Context) error {
 	if err := s.checkCounted(ctx); err != nil {
 		return err
 	}
+	t.GuardsReadings = t.GuardsReadings || t.hasReadReadings() && slices.ContainsFunc(t.Writes.Log, func(m backend.Mutation) bool { return m.Old != nil })
 	rejections, savedMore, err := s.engine.committer.Save(ctx, &t.Work, committing{s}, s.author(t.named))
 	if err != nil {
 		return err
@@ -75,6 +76,11 @@ func (s *Session) save(ctx context.Context) error {
 		t.sink.Notice("WARNING", sqlstate.From(err))
 	}
 	return nil
+}
+
+// hasReadReadings reports whether the transaction has read a table of which it writes readings.
+func (t *transaction) hasReadReadings() bool {
+	return slices.ContainsFunc(backend.TablesOf(nil, t.Writes.Readings), func(id catalog.TableID) bool { return slices.Contains(t.read, id) })
 }
 
 // abandonPending gives up the transaction's locks, as Committer.Abandon does.

@@ -144,8 +144,8 @@ type Prelude struct {
 	// Stamp is one that the mutations are stamped above.
 	Stamp topology.Stamp
 	// Step runs at most once, when every row has been found as expected and is held for the mutations.
-	// They are stamped above all that it made visible, and are not applied if it fails. Another
-	// writer can still break a hold, so they may conflict afterwards.
+	// They are stamped above all that it made visible, and are not applied if it fails. Another writer breaks
+	// a hold on stored rows after half a second, and any other hold at once, so they may conflict afterwards.
 	Step func() error
 }
 

@@ -305,6 +305,10 @@ func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
 	}
 	c.parts = parts{{c.request, keys.Point(c.request.Anchor)}}
 	err := c.prepare(ctx)
+	isReady := c.step != nil && slices.ContainsFunc(c.rows, func(m backend.Mutation) bool { return m.Old != nil })
+	if err == nil && isReady {
+		err = c.getReady(ctx)
+	}
 	if err == nil && c.step != nil {
 		err = c.takeStep(ctx)
 	}
@@ -319,7 +323,7 @@ func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
 		}
 		return 0, err
 	}
-	decision, doubtful, err := c.decide(ctx)
+	decision, doubtful, err := c.decide(ctx, isReady)
 	if err != nil && doubtful {
 		return 0, ask.Unknown("the transaction may or may not have committed", err)
 	}
@@ -335,13 +339,30 @@ func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
 }
 
 // decide commits a prepared attempt, as decideParts describes.
-func (c *commit) decide(ctx context.Context) (decision command.Decision, doubtful bool, err error) {
-	if len(c.parts) > 1 {
+func (c *commit) decide(ctx context.Context, isReady bool) (decision command.Decision, doubtful bool, err error) {
+	switch {
+	case isReady && c.floor >= c.request.Deadline:
+		return command.Decision{Outcome: command.Aborted}, false, c.by.Deadline.Check(c.floor + 1)
+	case isReady:
+		return c.confirmParts(ctx, c.floor+1)
+	case len(c.parts) > 1:
 		return c.decideParts(ctx)
 	}
 	decision, doubtful, err = c.coordinator.propose(ctx, command.Change{Request: c.request, Decision: command.Decision{Outcome: command.Committed}, Guard: c.guard}, c.floor)
 	c.floor = max(c.floor, decision.Stamp)
 	return decision, doubtful, err
+}
+
+// getReady comes before a step. Rivals abort a junior that only has intents, which would leave that step by itself. A pending one they leave to its coordinator.
+func (c *commit) getReady(ctx context.Context) error {
+	if err := c.lookAtSender(); err != nil {
+		return err
+	}
+	ready, stamp, err := c.pollParts(ctx, command.Decision{Outcome: command.Ready})
+	if c.floor = max(c.floor, stamp); !ready {
+		return cmp.Or(err, errRestart)
+	}
+	return nil
 }
 
 // takeStep runs the prelude's step, and raises the floor past what that did.

@@ -1,9 +1,14 @@
 package txn
 
 import (
+	"context"
+	"math"
 	"sync"
 
+	"shoal/internal/contract/backend"
+	"shoal/internal/router/gather"
 	"shoal/internal/router/sched"
+	"shoal/internal/storage/command"
 )
 
 // Stalling returns a Coordinator on the same node, whose first commit runs meanwhile once it has been admitted.
@@ -20,4 +25,15 @@ type stalling struct {
 func (s stalling) Random() uint64 {
 	s.meanwhile()
 	return s.Scheduler.Random()
+}
+
+// TryAbort does what a senior commit does to the request that has an intent on a row, and returns that one's record.
+func (co *Coordinator) TryAbort(ctx context.Context, row backend.Mutation) (command.Outcome, error) {
+	senior := command.Request{Anchor: row.Device, Deadline: math.MaxUint32}
+	work := Changes{Change: command.Change{Kind: command.Commit, Request: senior, Catalog: math.MaxUint32}, Rows: []backend.Mutation{row}, whole: true}
+	if err := co.asker.Write(ctx, &gather.Write{Commands: &work, Urgent: true}, work.Span()); err != nil || len(work.Blocked) == 0 {
+		return command.Undecided, err
+	}
+	record, _, err := co.decide(ctx, work.Blocked[0].request, command.Aborted, 0)
+	return record.Outcome, err
 }

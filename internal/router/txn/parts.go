@@ -107,6 +107,11 @@ func (c *commit) decideParts(ctx context.Context) (decision command.Decision, do
 		// Nobody proposes to commit what no part has confirmed.
 		return command.Decision{Outcome: command.Aborted}, false, err
 	}
+	return c.confirmParts(ctx, stamp)
+}
+
+// confirmParts is decideParts for an attempt whose parts are all ready by a stamp.
+func (c *commit) confirmParts(ctx context.Context, stamp topology.Stamp) (decision command.Decision, doubtful bool, err error) {
 	decision = command.Decision{Outcome: command.Committed, Stamp: stamp}
 	// Nobody proposes to abort what no part disputes. Whatever else has become of the parts, a verdict covers it.
 	scheduler := c.coordinator.scheduler

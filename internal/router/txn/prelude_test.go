@@ -9,6 +9,7 @@ import (
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/types"
@@ -74,5 +75,22 @@ func TestACommitFollowsItsPrelude(t *testing.T) {
 	ahead := now.Stamp + clock.Ticks(catalog.DefaultSettings().Lead*4)
 	if stamp, err := router.SaveAfter(ctx, inserts("c", 1), backend.Prelude{Stamp: ahead}, backend.Author{}); err != nil || stamp <= ahead {
 		t.Errorf("a commit that was to follow %d got %d and %v", ahead, stamp, err)
+	}
+}
+
+func TestASeniorRivalWaitsForACommitWhosePreludeIsUnderWay(t *testing.T) {
+	router, ctx := nodetest.Start(t, 1).Node(0).Router(), t.Context()
+	row := inserts("a", 1)
+	if err := router.Commit(ctx, row); err != nil {
+		t.Fatal(err)
+	}
+	row[0].Old, row[0].New = row[0].New, []types.Value{types.NewText("own")}
+	var outcome command.Outcome
+	step := func() (err error) {
+		outcome, err = router.TryAbort(ctx, row[0])
+		return err
+	}
+	if _, err := router.SaveAfter(ctx, row, backend.Prelude{Step: step}, backend.Author{}); err != nil || !outcome.Pending() {
+		t.Errorf("the rival left it as %d, and it gave %v", outcome, err)
 	}
 }

@@ -29,6 +29,8 @@ type Work struct {
 	Pending *Pending
 	// CopiesReadings is set once it has made readings of what it read from a table.
 	CopiesReadings bool
+	// GuardsReadings is set once its rows may stand for a lock on readings. Whoever changes those next must see its own.
+	GuardsReadings bool
 }
 
 // HasWork reports whether there is anything to save.

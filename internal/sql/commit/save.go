@@ -218,7 +218,7 @@ func (v *saver) saveWrites(ctx context.Context) error {
 	switch {
 	case !defines && len(v.Writes.Readings) == 0:
 		third = nil
-	case v.Pending == nil && !v.CopiesReadings && !v.deletesRows():
+	case v.Pending == nil && !v.CopiesReadings && !v.GuardsReadings && !v.deletesRows():
 		return v.saveRowsFirst(ctx)
 	}
 	decides := v.Pending != nil && v.visible(backend.TablesChangedBy(v.Writes.Log))

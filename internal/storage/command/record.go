@@ -65,7 +65,7 @@ func ReadRequest(in *wire.Reader) Request {
 // Outcome is the fate of a request. The numbers are part of the stored format.
 type Outcome uint8
 
-// The outcomes. Only a commit of several requests has the pending ones, from Ready on.
+// The outcomes. Only a commit of several requests, or with a prelude, has the pending ones, from Ready on.
 const (
 	Undecided Outcome = iota
 	Committed
