@@ -15,6 +15,12 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 
 ## Requests, locks and feeds
 
+- [A statement ran after its client had left](a-statement-ran-after-its-client-had-left.md): M801, K826, O816
+- [A commit outlasted its advisory lock](a-commit-outlasted-its-advisory-lock.md): R801 to R803
+- [A held-back post, or a partition's former owner, brought deleted readings back](a-deleted-reading-came-back.md): K805, O801
+- [A transaction's readings went unguarded](a-transactions-readings-went-unguarded.md): K809, N903 to N905
+- [A feed's position skipped changes, or ended for no reason](a-feeds-position-was-not-safe.md): K807, R804, R805, D819, T801, H808, U807, P809, O817
+- [A failing view read as all quiet](a-failing-view-read-as-all-quiet.md): U803, P806, P807, D815, L805
 
 ## Definitions and access
 
