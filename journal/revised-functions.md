@@ -46,3 +46,5 @@ Ignoring case, each spelled-out class takes 4 to 20 ms to compile, since Go fold
 
 It stood among the known wrong answers for a while. But the manual of 0.5.0 defined both results, so an old view gives what its author was promised, and
 changing that at an upgrade would be the wrong answer. Refusing it would stop dashboards, and shut frozen buckets in. So it stays as it is, as a rule of the upgrade.
+
+That was reversed in 0.7.0: see [the bug](bugs/an-old-view-disagreed-with-its-text.md).

@@ -6,6 +6,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/backup"
 	"shoal/internal/sql/bind"
+	"shoal/internal/sql/define"
 	"shoal/internal/sql/refresh"
 	"shoal/internal/sql/settings"
 	"shoal/internal/values/catalog"
@@ -27,6 +28,9 @@ func (x *execution) Backup() backup.Source {
 func (x *execution) KeepsOldFunctions(view *catalog.View) bool {
 	return bind.KeepsOldFunctions(x.catalog, view)
 }
+
+// ReviseOldViews implements system.Session.
+func (*execution) ReviseOldViews(c *catalog.Catalog) { define.ReviseOldViews(c) }
 
 // CheckBackupCommand implements system.Session. Those up to release 0.5.0 do not name themselves, and list the tables by one query.
 // All but the first turn off the idle timeout.

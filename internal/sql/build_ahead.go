@@ -38,9 +38,7 @@ func (x *execution) buildAhead(s *define.Statement, action audit.Action, text st
 		return nil, err
 	}
 	// The edit's lock has ended the writes that do not know of the indexes.
-	t := &x.session.transaction
-	_, _, err := x.session.engine.committer.Save(x.ctx, &t.Work, committing{x.session}, x.session.author(nil))
-	if t.Work, x.session.recent = (commit.Work{}), (sharedSnapshot{}); err != nil {
+	if err := x.saveSoFar(); err != nil {
 		return planned, err
 	}
 	if err := x.renewCatalog(); err != nil {

@@ -33,7 +33,11 @@ func (x *execution) define(tree *pg.Node) (tag string, err error) {
 	if (tree.GetIndexStmt().GetConcurrent() || tree.GetDropStmt().GetConcurrent()) && x.session.transaction.explicit {
 		return "", sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "%s CONCURRENTLY cannot run inside a transaction block", tag)
 	}
-	return tag, x.defineWithRows(&s, action, text)
+	isAlone := x.alone()
+	if err = x.defineWithRows(&s, action, text); err == nil && tree.GetReindexStmt() != nil {
+		err = x.reportBreaches(tree.GetReindexStmt(), isAlone)
+	}
+	return tag, err
 }
 
 // completed gives a definition what it needs of the running statement.

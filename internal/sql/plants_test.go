@@ -249,3 +249,35 @@ func TestALimitedUserWhoLeavesAResultKeepsTheirTransaction(t *testing.T) {
 	contractor.Must("COMMIT")
 	expect(t, admin, "SELECT count(*) FROM equipment", "1")
 }
+
+// cutOffReader is a node that cannot reach the clock.
+type cutOffReader struct{ *sqltest.Cluster }
+
+func (cutOffReader) Snapshot(context.Context) (backend.Snapshot, error) {
+	return backend.Snapshot{}, sqlstate.Errorf(sqlstate.Unavailable, "the clock has no majority")
+}
+
+func TestANodeThatIsCutOffShowsOnlyWhatARepairNeeds(t *testing.T) {
+	c := sqltest.New(t)
+	c.Engine = sql.NewEngine(sql.Config{Reader: cutOffReader{c}, Writer: c, Schema: c, Admin: c})
+	s := c.Session(t)
+	s.Must("TABLE shoal.nodes; TABLE shoal.ranges; TABLE shoal.events; TABLE pg_type")
+	for _, view := range []string{"users", "tokens", "tag_maps", "refused_lines", "audit_log"} {
+		expectFailure(t, s, "TABLE shoal."+view, sqlstate.Unavailable)
+	}
+}
+
+func TestAnUpgradeSaysWhatItGrantsAndNeverGrantsToEveryone(t *testing.T) {
+	for users, want := range map[int]string{1: "shifts was granted to u0,", 20_001: "shifts are now closed to u0, u1, u10,"} {
+		c := catalog.New()
+		c.Tables["shifts"] = &catalog.Table{Name: "shifts", Kind: catalog.GlobalTable}
+		for i := range users {
+			name := fmt.Sprint("u", i)
+			c.Users[name] = &catalog.User{ID: c.NewID(), Name: name, Role: catalog.ReadRole, Plants: catalog.Plants{"p1"}}
+		}
+		c.KeepAccess(0)
+		if said := fmt.Sprint(c.Events); !strings.Contains(said, want) || c.Tables["shifts"].Readers.Has(catalog.Grantee{}) {
+			t.Errorf("with %d users, the upgrade said %.200s", users, said)
+		}
+	}
+}

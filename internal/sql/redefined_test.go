@@ -2,15 +2,18 @@ package sql_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 func TestAForeignKeyFindsChildrenHoweverItsKeysArePadded(t *testing.T) {
@@ -258,6 +261,68 @@ func TestAnIndexFindsARowThatItsTransactionWroteAndAnotherHasChanged(t *testing.
 			c.Session(t).Must(others)
 			const query = "SELECT count(*) FROM orders WHERE status = 'open'"
 			expect(t, s, query, s.Must(strings.Replace(query, "status", "status || ''", 1)).String())
+		}
+	}
+}
+
+func TestReindexWarnsOfRowsThatFailTheirConstraints(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must("CREATE TABLE crews (id int PRIMARY KEY); CREATE TABLE jobs (crew int REFERENCES crews, hours int NOT NULL CHECK (hours > 0)); INSERT INTO crews VALUES (1), (7)")
+	s.Must("INSERT INTO jobs VALUES (1, 1), (7, 2)")
+	// A recovery loses a parent, and brings back a row from before the constraints.
+	crews, jobs := c.Catalog().Tables["crews"], c.Catalog().Tables["jobs"]
+	put := func(table *catalog.Table, old, next []types.Value) {
+		m := backend.Mutation{Table: table.ID, Old: old, New: next}
+		m.Device, m.RowKey = table.Key(slices.Concat(old, next))
+		if _, err := c.Save(t.Context(), []backend.Mutation{m}, backend.Author{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	put(crews, []types.Value{types.NewInt(7)}, nil)
+	put(jobs, nil, []types.Value{types.Null(), types.NewInt(0), types.NewText("a")})
+	put(jobs, nil, []types.Value{types.Null(), types.Null(), types.NewText("b")})
+	_ = c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
+		c.LoseIndexes()
+		return nil
+	})
+	for _, statement := range []string{"REINDEX DATABASE", "REINDEX DATABASE", "BEGIN; REINDEX TABLE jobs; COMMIT"} {
+		warnings := strings.Join(s.Must(statement).Notices, "\n")
+		for _, part := range []string{"Key (crew)=(7) is not present", "jobs_hours_check", `column "hours" of relation "jobs" contains null`} {
+			if !strings.Contains(warnings, part) {
+				t.Errorf("%s did not say %q, but %q", statement, part, warnings)
+			}
+		}
+	}
+	if warnings := s.Must("INSERT INTO crews VALUES (7); DELETE FROM jobs WHERE crew IS NULL; REINDEX DATABASE").Notices; warnings != nil {
+		t.Errorf("mended rows gave %q", warnings)
+	}
+}
+
+func TestAnOwnersRetentionShortensNoneThatACompanionHasOfItsOwn(t *testing.T) {
+	const periods = "SELECT string_agg(retention, ' ' ORDER BY table_name) FROM shoal.retention"
+	s := sqltest.New(t).Session(t)
+	s.Must("ALTER TABLE readings SET (retention = '30 days'); ALTER TABLE text_readings SET (retention = '700 days'); ALTER TABLE rejected_readings SET (retention = '7 days')")
+	expect(t, s, "ALTER TABLE readings SET (retention = '90 days'); "+periods, "90d 90d 700d 700d")
+	expect(t, s, "ALTER TABLE readings SET (retention = '9 days'); "+periods, "9d 9d 700d 700d")
+	expect(t, s, "ALTER TABLE readings SET (retention = '800 days'); "+periods, "800d 800d 800d 800d")
+}
+
+func TestInformationSchemaHasWhatAMigrationToolCompares(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE pumps (id int2 GENERATED ALWAYS AS IDENTITY (START 5 INCREMENT 2), n serial, name varchar(30))")
+	expect(t, s, `SELECT identity_generation, identity_start, identity_increment, identity_maximum, character_octet_length, is_updatable
+		FROM information_schema.columns WHERE table_name = 'pumps' AND column_name <> 'n' ORDER BY ordinal_position`, "ALWAYS|5|2|32767|NULL|YES\nNULL|NULL|NULL|NULL|120|YES")
+	expect(t, s, "SELECT sequence_name, data_type, maximum_value FROM information_schema.sequences", "pumps_n_seq|integer|2147483647")
+	expectFailure(t, s, "TABLE information_schema.sql_sizing", pgerrcode.FeatureNotSupported)
+}
+
+func TestAViolationOfNotNullNamesItsTableAndColumn(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE orders (status text NOT NULL, note text); INSERT INTO orders VALUES ('open')")
+	for text, column := range map[string]string{"INSERT INTO orders VALUES (NULL)": "status", "ALTER TABLE orders ALTER note SET NOT NULL": "note"} {
+		if _, err := s.Run(text); err == nil || sqlstate.From(err).Table != "orders" || sqlstate.From(err).Column != column {
+			t.Errorf("%s gave %+v", text, sqlstate.From(err))
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/sql/define"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/version"
@@ -176,4 +177,58 @@ func TestFunctionsAreRevisedAtFinalizingAndStoredDefinitionsKeepWhatTheyNeed(t *
 	check()
 	s.Must("CREATE OR REPLACE VIEW plain AS " + grouped + "; CREATE MATERIALIZED VIEW fresh WITH (timescaledb.continuous) AS " + grouped + "; SET timezone = 'Asia/Tokyo'")
 	expectRows(t, s, "TABLE plain UNION TABLE fresh", "2026-02-01 14:00:00+09|1")
+}
+
+// finalize is what shoal.finalize_upgrade does to views.
+func finalize(t *testing.T, c *sqltest.Cluster) (notes string) {
+	_ = c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
+		c.ClusterVersion = version.V8
+		define.ReviseOldViews(c)
+		notes, c.Events = fmt.Sprint(c.Events), nil
+		return nil
+	})
+	return notes
+}
+
+func TestAnOldViewOfMonthsComesToAgreeWithItsAuthorsText(t *testing.T) {
+	for _, origin := range []string{"'America/Chicago', origin => '2026-01-01'", "'Europe/Berlin', origin => '2026-01-15 06:00'",
+		"'America/Chicago', origin => '2026-01-01Z'", "'Asia/Tokyo', origin => '2026-02-10'", "origin => '2026-01-15'"} {
+		c := sqltest.New(t)
+		s := c.Session(t)
+		setClusterVersion(t, c, version.V6)
+		query := "SELECT time_bucket('3 months', ts, " + origin + ") AS quarter, count(*) FROM readings GROUP BY 1"
+		s.Must("INSERT INTO readings SELECT 'p', 'l', 'd', 's', timestamptz '2026-01-01Z' + h * interval '5 h', 1 FROM generate_series(0, 1000) h")
+		s.Must("CREATE VIEW plain AS " + query + "; CREATE MATERIALIZED VIEW unfrozen WITH (timescaledb.continuous) AS " + query)
+		setClusterVersion(t, c, version.V7)
+		backedUp := s.Must("SELECT replace(statement, 'plain', 'restored') FROM shoal.definitions WHERE name = 'plain'").String()
+		if notes := finalize(t, c); !strings.Contains(notes, "plain") || !strings.Contains(notes, "unfrozen") {
+			t.Errorf("finalizing noted %s", notes)
+		}
+		s.Must(backedUp)
+		want := s.Must(query + " ORDER BY 1").String()
+		stored := strings.TrimSuffix(s.Must("SELECT pg_get_viewdef('plain')").String(), ";")
+		for _, same := range []string{"TABLE plain", "TABLE unfrozen", "TABLE restored", stored} {
+			expectRows(t, s, same+" ORDER BY 1", want)
+		}
+	}
+}
+
+func TestFinalizingMovesNoShiftsOfAnOldViewAndNoFrozenMonths(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	setClusterVersion(t, c, version.V6)
+	s.Must(`INSERT INTO readings SELECT 'p', 'l', 'd', 's', timestamptz '2026-02-03Z' + h * interval '1 h', 1 FROM generate_series(0, 11) h;
+		CREATE VIEW shifts AS SELECT time_bucket('8 hours', ts, 'Europe/Berlin', origin => timestamp '2026-01-01 05:00'), count(*) FROM readings GROUP BY 1;
+		CREATE VIEW days AS SELECT time_bucket('1 day', ts, 'Asia/Tokyo', origin => date '2026-01-01'), count(*) FROM readings GROUP BY 1;
+		CREATE MATERIALIZED VIEW kept WITH (timescaledb.continuous) AS SELECT time_bucket('1 month', ts, origin => '2026-01-15'), count(*) FROM readings GROUP BY 1`)
+	_ = c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
+		source := c.Tables["readings"].ID
+		c.SetFreeze(c.FrozenTable("kept").ID, catalog.Freeze{Source: source, Before: 0, Next: 0})
+		return nil
+	})
+	const all = "TABLE shifts UNION ALL TABLE days UNION ALL TABLE kept ORDER BY 1, 2"
+	want := s.Must(all).String()
+	finalize(t, c)
+	expectRows(t, s, all, want)
+	expectRows(t, s, "SELECT string_agg(name, ' ' ORDER BY name) FROM shoal.definitions WHERE statement LIKE '%functions_of%'", "days kept shifts")
 }

@@ -29,26 +29,7 @@ type truncation struct {
 	// needsChildren is set unless it only stands for a LOCK TABLE.
 	needsChildren bool
 	// named has the tables as they were planned, which decided the rights that it needs.
-	named map[string]contents
-}
-
-// contents is what a table holds.
-type contents int
-
-const (
-	ofRows contents = iota
-	ofReadings
-	ofRejectedReadings
-)
-
-func contentsOf(c *catalog.Catalog, table *catalog.Table) contents {
-	switch {
-	case table.Kind == catalog.SeriesTable:
-		return ofReadings
-	case c.Owner(table) != nil:
-		return ofRejectedReadings
-	}
-	return ofRows
+	named map[string]catalog.Purpose
 }
 
 func (p *planner) planTruncate(node *pg.TruncateStmt) error {
@@ -87,7 +68,7 @@ func (p *planner) withChildren(names []*pg.Node, cascades bool) ([]*pg.Node, err
 }
 
 func (p *planner) newTruncation(names []*pg.Node, restarts bool) (*truncation, error) {
-	u := truncation{cascades: true, named: map[string]contents{}}
+	u := truncation{cascades: true, named: map[string]catalog.Purpose{}}
 	role := catalog.WriteRole | catalog.EveryPlant
 	for _, item := range names {
 		name := item.GetRangeVar()
@@ -99,11 +80,11 @@ func (p *planner) newTruncation(names []*pg.Node, restarts bool) (*truncation, e
 			_, err := p.planQuery(&pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: &pg.DeleteStmt{Relation: name}}})
 			return nil, cmp.Or[error](err, sqlstate.NotSupported("truncating or locking %q", name.Relname))
 		}
-		holds := contentsOf(p.catalog, table)
+		holds := p.catalog.PurposeOf(table)
 		switch u.named[table.Name] = holds; {
-		case holds == ofReadings:
+		case holds == catalog.OfReadings, holds == catalog.OfFrozen:
 			role, u.readings = catalog.AdminRole, append(u.readings, table.Name)
-		case holds == ofRejectedReadings:
+		case holds == catalog.OfRejected:
 			u.readings = append(u.readings, table.Name)
 		case restarts && define.HasSequence(table):
 			u.restarted = append(u.restarted, table.Name)
@@ -158,7 +139,7 @@ func (u *truncation) edit(c *catalog.Catalog, emptied map[catalog.TableID]catalo
 			_, named := u.named[r.Child]
 			return !named
 		}
-		if table := c.Tables[name]; table != nil && (contentsOf(c, table) != planned || u.needsChildren && slices.ContainsFunc(table.Rules.References, stays)) {
+		if table := c.Tables[name]; table != nil && (c.PurposeOf(table) != planned || u.needsChildren && slices.ContainsFunc(table.Rules.References, stays)) {
 			return sqlstate.LostConflict()
 		}
 	}

@@ -22,7 +22,8 @@ func (rejection Rejection) Explain() string {
 	case RejectedConflict:
 		return "conflict: " + cmp.Or(rejection.Why, "the sensor has another value at the same time")
 	case RejectedExpired:
-		return "expired: the time is older than the table's retention keeps"
+		return "expired: the time is older than the table's retention keeps, or than an earlier one has freed; shoal.retention shows both, " +
+			"and history from before freed_before needs a new table"
 	case RejectedNoRoom:
 		return "out of memory: the sensor is new, or needs another layer to take deleted times again, and a node that would hold it has no memory for more; the reading was not kept; " +
 			"check that names do not change with each reading, or add nodes"

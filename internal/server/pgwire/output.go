@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -32,11 +33,15 @@ func (c *connection) sendError(severity string, err error) {
 
 func errorResponse(severity string, cause error) *pgproto3.ErrorResponse {
 	err := sqlstate.From(cause)
-	return &pgproto3.ErrorResponse{
+	response := &pgproto3.ErrorResponse{
 		Severity: severity, SeverityUnlocalized: severity, Code: err.Code,
-		Message: errorField(err.Message), Detail: errorField(err.Detail), Hint: errorField(err.Hint), TableName: err.Table, ConstraintName: err.Constraint,
-		Position: int32(err.Position), Routine: err.Routine,
+		Message: errorField(err.Message), Detail: errorField(err.Detail), Hint: errorField(err.Hint),
+		TableName: err.Table, ColumnName: err.Column, ConstraintName: err.Constraint, Position: int32(err.Position), Routine: err.Routine,
 	}
+	if err.Table != "" {
+		response.SchemaName = pgcatalog.PublicSchema
+	}
+	return response
 }
 
 func (c *connection) flush() error {

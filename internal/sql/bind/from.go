@@ -114,6 +114,9 @@ func (b *binder) namedRelation(node *pg.RangeVar, s *scope) relation {
 		if view.ShowsCatalog {
 			b.require(view.Role, NeedsCatalog)
 		}
+		if view.NeedsClock {
+			b.require(view.Role, NeedsData)
+		}
 		return b.virtual(system.Schema, name, view.Columns)
 	}
 	b.require(catalog.AnyRole, NeedsCatalog)
@@ -145,7 +148,7 @@ func (b *binder) namedRelation(node *pg.RangeVar, s *scope) relation {
 
 func (b *binder) failUndefinedTable(node *pg.RangeVar) {
 	name := writtenName(node)
-	if strings.HasPrefix(strings.TrimPrefix(name, pgcatalog.SystemSchema+"."), "pg_") {
+	if strings.HasPrefix(strings.TrimPrefix(name, pgcatalog.SystemSchema+"."), "pg_") || node.Schemaname == pgcatalog.InformationSchema {
 		b.refuse(node.Location, "the system table %q", name)
 	}
 	if b.catalog != nil && b.catalog.SequenceOwner(node.Relname) != nil {

@@ -26,6 +26,9 @@ func (b *binder) revised(f *builtin.Function, args []plan.Expr) *builtin.Functio
 		return f
 	}
 	newer, revision := f.Revised(f.Args)
+	if revision == builtin.WholeOrigins && b.onOrigin != nil {
+		b.onOrigin(f, args)
+	}
 	if b.keepsOld(revision, f, args) {
 		b.keptOld = b.keptOld || len(b.views) == 1
 		return f
@@ -38,27 +41,39 @@ func (b *binder) revised(f *builtin.Function, args []plan.Expr) *builtin.Functio
 	return newer
 }
 
-// keepsOld reports whether the view that is being bound was made before a revision, and depends on that. The origins
-// in its text have become instants, of which only the month was meant. A roll-up's frozen parts must fit its new ones.
+// keepsOld reports whether the view that is being bound was made before a revision, and depends on that.
+// A roll-up's frozen parts must fit its new ones.
 func (b *binder) keepsOld(revision builtin.Revision, f *builtin.Function, args []plan.Expr) bool {
-	switch {
-	case b.view == nil || b.view.Revised:
+	if b.view == nil || b.view.Revised {
 		return false
-	case revision == builtin.WholeOrigins:
-		return mayHaveMonths(args[f.Argument("bucket_width")])
 	}
-	return revision == builtin.UnicodeLetters && b.catalog.FrozenTable(b.view.Name) != nil
+	isRollup := b.catalog.FrozenTable(b.view.Name) != nil
+	if revision != builtin.WholeOrigins {
+		return revision == builtin.UnicodeLetters && isRollup
+	}
+	hasMonths, isKnown := monthsOf(args[f.Argument("bucket_width")])
+	switch {
+	case !isKnown:
+		return true
+	case hasMonths:
+		// From version 8, WithWrittenOrigins has mended the text of any other view.
+		return isRollup || b.catalog.ClusterVersion < version.V8
+	}
+	// An origin with no zone was read in the session's, and its author's shifts start there.
+	return b.catalog.ClusterVersion >= version.V8 && f.Argument("timezone") >= 0 && b.isWallClock(args[f.Argument("origin")])
 }
 
-func mayHaveMonths(width plan.Expr) bool {
+// monthsOf reports whether a width has months, and whether that is known before the query runs.
+func monthsOf(width plan.Expr) (hasMonths, isKnown bool) {
 	switch width := width.(type) {
 	case *pending:
 		parsed, err := types.ParseText(types.Interval, width.Value.Text(), nil)
-		return err != nil || parsed.Interval().Months != 0
+		return err == nil && parsed.Interval().Months != 0, err == nil
 	case plan.Const:
-		return width.Value.Kind() != types.KindInterval || width.Value.Interval().Months != 0
+		isKnown = width.Value.Kind() == types.KindInterval
+		return isKnown && width.Value.Interval().Months != 0, isKnown
 	}
-	return true
+	return false, false
 }
 
 // KeepsOldFunctions reports whether a view would mean something else if it were made again without catalog.FunctionsOption.

@@ -124,7 +124,7 @@ func (e *editor) addConstraints(table *catalog.Table, rules []*pg.Constraint) er
 // mayHaveRule fails unless a table can take one more rule of a kind, of which it has some.
 func (e *editor) mayHaveRule(table *catalog.Table, has int) error {
 	switch {
-	case e.holdsReadings(table) || table.Source != 0:
+	case e.holdsReadings(table):
 		refusal := sqlstate.NotSupported("a further constraint, an altered column or an index on a table of readings")
 		refusal.Hint = "Conditions on plant, line, device, sensor and time narrow a read without one."
 		return refusal

@@ -135,7 +135,7 @@ func (s *Statement) Apply(c *catalog.Catalog) (notices []string, err error) {
 	case *pg.Node_CommentStmt:
 		err = e.comment(node.CommentStmt)
 	case *pg.Node_ViewStmt:
-		err = e.createView(node.ViewStmt)
+		err = e.createPlainView(node.ViewStmt)
 	case *pg.Node_CreateTableAsStmt:
 		err = e.createRollup(node.CreateTableAsStmt)
 	case *pg.Node_DropStmt:

@@ -54,7 +54,7 @@ func (e *editor) createCompanions(series *catalog.Table) error {
 
 // holdsReadings reports whether a table is a series table or keeps one's rejected readings.
 func (e *editor) holdsReadings(table *catalog.Table) bool {
-	return table.Kind == catalog.SeriesTable || e.catalog.Owner(table) != nil
+	return e.catalog.PurposeOf(table) != catalog.OfRows
 }
 
 // setFirstOptions applies the storage parameters of CREATE TABLE.
@@ -181,6 +181,11 @@ func (e *editor) noteRetention(table *catalog.Table, before time.Duration) {
 	}
 	if period != before {
 		e.catalog.Note("retention", "the retention of %s changed from %s to %s", name, settings.DescribeDuration(before), settings.DescribeDuration(period))
+	}
+	for _, member := range e.catalog.Family(table) {
+		if own := e.catalog.Retention(member.ID).Period; period != before && own != period {
+			e.notices = append(e.notices, fmt.Sprintf("%s keeps its own retention of %s", member.Name, settings.DescribeDuration(own)))
+		}
 	}
 	if catalog.Shorter(period, before) {
 		e.notices = append(e.notices, fmt.Sprintf("readings of %s that are older than %s are now hidden; for one day a longer retention brings them back; "+

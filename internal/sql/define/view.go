@@ -14,7 +14,19 @@ import (
 	"shoal/internal/sql/parse"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/version"
 )
+
+// createPlainView gives one from an earlier release's backup what finalizing would.
+func (e *editor) createPlainView(node *pg.ViewStmt) error {
+	if err := e.createView(node); err != nil {
+		return err
+	}
+	if view := e.catalog.Views[node.View.Relname]; !view.Revised && e.catalog.ClusterVersion >= version.V8 {
+		restoreOrigins(e.catalog, view)
+	}
+	return nil
+}
 
 func (e *editor) createView(node *pg.ViewStmt) error {
 	if err := e.checkNewRelation(node.View); err != nil {

@@ -245,6 +245,9 @@ func eachConstraint(describe func(c *constraint, fields row, add func(row))) row
 
 func tableConstraint(c *constraint, fields row, add func(row)) {
 	fields["constraint_type"], fields["is_deferrable"], fields["initially_deferred"] = constraintWords[c.kind], yesOrNo(c.foreign.Deferrable), yesOrNo(c.foreign.Deferred)
+	if c.kind == uniqueKind {
+		fields["nulls_distinct"] = yesOrNo(true)
+	}
 	add(fields)
 }
 

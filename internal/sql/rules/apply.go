@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/commit"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
@@ -202,7 +203,7 @@ func violation(code sqlstate.Code, table *catalog.Table, constraint, format stri
 // describeKey writes some of a row's values as PostgreSQL's errors do.
 func describeKey(table *catalog.Table, columns []int, row []types.Value, zone *types.Zone) string {
 	values := plan.Map(columns, func(at int) string { return types.Format(table.Columns[at].Type, row[at], zone) })
-	return "Key (" + strings.Join(table.ColumnNames(columns), ", ") + ")=(" + strings.Join(values, ", ") + ")"
+	return "Key (" + strings.Join(plan.Map(table.ColumnNames(columns), pgcatalog.QuoteIdentifier), ", ") + ")=(" + strings.Join(values, ", ") + ")"
 }
 
 // ErrDuplicate refuses a row whose values another has in a unique index, or with no index in the primary key. The row may be nil.

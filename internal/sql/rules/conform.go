@@ -150,6 +150,9 @@ func (k *Keeper) checkRows(d Demands) error {
 		if i < len(d.checks) {
 			return violation(pgerrcode.CheckViolation, d.Table, d.checks[i].Name, "check constraint %q of relation %q is violated by some row", d.checks[i].Name, name)
 		}
-		return violation(pgerrcode.NotNullViolation, d.Table, "", "column %q of relation %q contains null values", d.Table.Columns[d.notNull[i-len(d.checks)]].Name, name)
+		column := d.Table.Columns[d.notNull[i-len(d.checks)]].Name
+		err := violation(pgerrcode.NotNullViolation, d.Table, "", "column %q of relation %q contains null values", column, name)
+		err.Column = column
+		return err
 	})
 }

@@ -288,8 +288,7 @@ func createTable(table *catalog.Table) string {
 		case s != nil && s.Identity == catalog.Serial:
 			element = fmt.Sprintf("%s serial%d", pgcatalog.QuoteIdentifier(c.Name), c.Type.Size())
 		case s != nil:
-			when := map[catalog.Identity]string{catalog.IdentityAlways: "ALWAYS", catalog.IdentityByDefault: "BY DEFAULT"}[s.Identity]
-			element += fmt.Sprintf(" GENERATED %s AS IDENTITY (START %d INCREMENT %d)", when, s.Start, s.Increment)
+			element += fmt.Sprintf(" GENERATED %s AS IDENTITY (START %d INCREMENT %d)", s.Identity.Words(), s.Start, s.Increment)
 		case c.Default != "":
 			element += " DEFAULT (" + c.Default + ")"
 		}

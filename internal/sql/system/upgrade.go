@@ -1,7 +1,7 @@
 package system
 
 import (
-	"fmt"
+	"slices"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/catalog"
@@ -23,6 +23,7 @@ type upgradeStep struct {
 	to version.Cluster
 	// run is called while the cluster is still below that version, and again if finalizing fails or is cut short. Its error
 	// refuses the finalizing. Its edit, which may be nil, commits together with the new version, and so exactly once.
+	// What the edit notes is also a warning.
 	run func(Session) (catalogEdit, error)
 }
 
@@ -33,6 +34,7 @@ var finalizing = []upgradeStep{
 	{version.Own().Newest, refuseTwoHistories},
 	{version.Own().Newest, sweepGivenUp},
 	{version.V7, keepAccess},
+	{version.V8, func(s Session) (catalogEdit, error) { return s.ReviseOldViews, nil }},
 }
 
 // finalizeUpgrade raises the cluster's version to the newest that any member supports. The meta range refuses that unless all do.
@@ -60,17 +62,24 @@ func finalizeUpgrade(s Session, _ []types.Value) (types.Value, error) {
 			edits = append(edits, edit)
 		}
 	}
-	return types.NewInt(int64(next)), s.ChangeCatalog(func(c *catalog.Catalog) error {
-		if c.ClusterVersion == next {
+	var notes []catalog.Event
+	err = s.ChangeCatalog(func(c *catalog.Catalog) error {
+		from := c.ClusterVersion
+		if notes = nil; from == next {
 			return nil
 		}
+		c.ClusterVersion = next
 		for _, edit := range edits {
 			edit(c)
 		}
-		c.Note("upgrade", "the cluster went from version %d to %d", c.ClusterVersion, next)
-		c.ClusterVersion = next
+		notes = slices.Clone(c.Events)
+		c.Note("upgrade", "the cluster went from version %d to %d", from, next)
 		return nil
 	})
+	for i := 0; i < len(notes) && err == nil; i++ {
+		s.Warn(notes[i].Reason)
+	}
+	return types.NewInt(int64(next)), err
 }
 
 // sweepGivenUp needs every node, so none is left behind on its way back to the release before. Below version.V7 it also
@@ -81,7 +90,6 @@ func sweepGivenUp(s Session) (catalogEdit, error) {
 		return nil, err
 	}
 	const note = "readings that release 0.4.0's shoal recover had given up were still shown, and are now rejected readings with the reason '%s'; shoal.backfill saves them again"
-	s.Warn(fmt.Sprintf(note, backend.RejectedGivenUp))
 	return func(c *catalog.Catalog) { c.Note("upgrade", note, backend.RejectedGivenUp) }, nil
 }
 

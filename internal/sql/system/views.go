@@ -40,6 +40,8 @@ type Session interface {
 	CheckBackupCommand() error
 	// KeepsOldFunctions reports whether a view needs catalog.FunctionsOption to be made again as it is.
 	KeepsOldFunctions(*catalog.View) bool
+	// ReviseOldViews edits a catalog whose version has just been raised to 8.
+	ReviseOldViews(*catalog.Catalog)
 	// MoveRejected backfills the rejected readings of a table that pass a condition, and returns
 	// how many of them it saved and removed.
 	MoveRejected(table, condition string) (int64, error)
@@ -88,7 +90,9 @@ type View struct {
 	NamesNoPlant bool
 	// ShowsCatalog is set if the rows come from the catalog.
 	ShowsCatalog bool
-	Rows         func(Session) ([][]types.Value, error)
+	// NeedsClock is set if no repair needs the view, and it is not for someone whom a node that is cut off still takes for an admin.
+	NeedsClock bool
+	Rows       func(Session) ([][]types.Value, error)
 }
 
 // LookupView returns the view with the given name, or nil.
@@ -113,6 +117,9 @@ var views = sync.OnceValue(func() map[string]*View {
 	}
 	for _, name := range []string{ActivityView, "sequences", "cluster", "nodes", "definitions", "retention", "rollups", StatementsView, "slow_statements"} {
 		all[name].NamesNoPlant = true
+	}
+	for _, name := range []string{"users", "tokens", "tag_maps", "refused_lines"} {
+		all[name].NeedsClock = true
 	}
 	return all
 })

@@ -65,8 +65,9 @@ func newUpgradeFinalizeCommand() *cobra.Command {
 	}
 	command.RunE = addTargetFlags(command).run(func(command *cobra.Command, target client.Target, _ []string) error {
 		var active int
-		err := target.Retry(command.Context(), 0, func(connection *pgx.Conn) error {
-			return connection.QueryRow(command.Context(), "SELECT shoal.finalize_upgrade()").Scan(&active)
+		ctx := client.WithWarnings(command.Context(), func(message string) { fmt.Fprintln(command.ErrOrStderr(), "warning:", message) })
+		err := target.Retry(ctx, 0, func(connection *pgx.Conn) error {
+			return connection.QueryRow(ctx, "SELECT shoal.finalize_upgrade()").Scan(&active)
 		})
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "the cluster is at version %d\n", active)

@@ -87,6 +87,13 @@ func (t Target) Await(ctx context.Context) {
 
 // connect turns off the cluster's timeouts, which are not meant for a backup, an import or a drain.
 // Their statements also need the usual search path, whatever the user's own is.
+type warningsKey struct{}
+
+// WithWarnings returns a context whose connections pass on the cluster's notices and warnings.
+func WithWarnings(ctx context.Context, warn func(message string)) context.Context {
+	return context.WithValue(ctx, warningsKey{}, warn)
+}
+
 func connect(ctx context.Context, url string) (*pgx.Conn, error) {
 	config, err := pgx.ParseConfig(url)
 	if err != nil {
@@ -94,6 +101,9 @@ func connect(ctx context.Context, url string) (*pgx.Conn, error) {
 	}
 	config.RuntimeParams["statement_timeout"], config.RuntimeParams["idle_in_transaction_session_timeout"] = "0", "0"
 	config.RuntimeParams["search_path"] = "public"
+	if warn, isSet := ctx.Value(warningsKey{}).(func(string)); isSet {
+		config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { warn(notice.Message) }
+	}
 	trust.Secure(&config.Config, url)
 	if err := SettlePassword(ctx, &config.Config); err != nil {
 		return nil, trust.ExplainTLS(err)

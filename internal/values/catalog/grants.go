@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -190,14 +191,34 @@ func (c *Catalog) GrantOpenTables(accounts []Grantee) {
 		return plants == nil || !role.Has(ReadRole)
 	})
 	open := slices.DeleteFunc(slices.Collect(maps.Values(c.Tables)), func(t *Table) bool { return t.Kind != GlobalTable || !t.wasOpenToAll() })
-	// More grants than this could outgrow the catalog, and stop the upgrade.
+	if len(limited) == 0 || len(open) == 0 {
+		return
+	}
+	// More grants than this could outgrow the catalog, and stop the upgrade. PUBLIC would also cover whoever is limited later.
 	const mostGrants = 20_000
+	tables := listed(open, func(t *Table) string { return t.Name })
+	readers := listed(limited, func(who Grantee) string { return who.Name })
 	if len(limited)*len(open) > mostGrants {
-		limited = []Grantee{{}}
+		c.Note("upgrade", "the small tables %s are now closed to %s, who are limited to plants; grant those that they need", tables, readers)
+		return
 	}
 	for _, table := range open {
 		table.Readers = table.Readers.With(limited)
 	}
+	c.Note("upgrade", "SELECT on the small tables %s was granted to %s, who are limited to plants and could read them so far; revoke what they must not see", tables, readers)
+}
+
+// listed names the first few of some things.
+func listed[T any](things []T, nameOf func(T) string) string {
+	const most = 50
+	var names []string
+	for _, thing := range things {
+		names = append(names, nameOf(thing))
+	}
+	if names = distinct(names); len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
 }
 
 // Accounts returns all users and tokens, by name.

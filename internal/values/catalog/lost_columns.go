@@ -11,7 +11,7 @@ var holders = [...]types.Type{
 
 // GainsColumns reports whether a table is of a kind to which columns can be added.
 func (c *Catalog) GainsColumns(table *Table) bool {
-	return table.Kind != SeriesTable && c.Owner(table) == nil
+	return c.PurposeOf(table) == OfRows
 }
 
 // CoverLostColumns takes the kinds that a table's rows have at each position, and adds a hidden column for each that lies past its own.

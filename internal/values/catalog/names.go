@@ -58,7 +58,7 @@ func (c *Catalog) CheckV7(what string) error {
 	return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "%s works only after shoal upgrade finalize", what)
 }
 
-// KeepAccess comes before a cluster's version is raised to 7. It lists what clients could do until then without that.
+// KeepAccess comes with the raising of a cluster's version to 7. It lists what clients could do until then without that.
 func (c *Catalog) KeepAccess(now int64) {
 	c.Settings.BucketsOpenUntil = now + bucketsOpenFor.Microseconds()
 	c.GrantOpenTables(c.Accounts())

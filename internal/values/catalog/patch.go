@@ -44,13 +44,8 @@ func (c *Catalog) Patched(patches ...[]byte) (*Catalog, error) {
 	}
 	next.Tables, next.Views, next.Users, next.Tokens = tables, views, users, tokens
 	next.byID = make(map[TableID]*Table, len(tables))
-	for _, table := range tables {
-		for _, stored := range table.WithEntries() {
-			next.byID[stored.ID] = stored
-		}
-	}
-	for _, view := range next.RefreshedViews() {
-		next.byID[view.Refresh.Rows.ID], next.byID[view.Refresh.State.ID] = &view.Refresh.Rows, &view.Refresh.State
+	for table := range next.Stored() {
+		next.byID[table.ID] = table
 	}
 	return &next, nil
 }

@@ -145,11 +145,15 @@ func (c *Catalog) SetRetention(table TableID, r Retention) {
 	}
 }
 
-// SetPeriod gives a table and its companions a retention period.
+// SetPeriod gives a table a retention period. Its companions get that too, except for those that have a longer one of their own.
 func (c *Catalog) SetPeriod(table *Table, period time.Duration, now int64) {
 	c.Adopt(table, now)
-	for _, member := range c.Family(table) {
-		c.SetRetention(member.ID, c.Retention(member.ID).WithPeriod(period, now))
+	old := c.Retention(table.ID)
+	c.SetRetention(table.ID, old.WithPeriod(period, now))
+	for _, id := range [...]TableID{table.Rejected, table.Text} {
+		if own := c.Retention(id).Period; id != 0 && (own == old.Period || !Shorter(period, own)) {
+			c.SetPeriod(c.TableByID(id), period, now)
+		}
 	}
 }
 

@@ -22,7 +22,9 @@ func (c *Column) Holds(v types.Value) bool {
 func (t *Table) CheckRow(row []types.Value, plants Plants) error {
 	for i := range t.Columns {
 		if c := &t.Columns[i]; c.NotNull && row[i].IsNull() {
-			return sqlstate.Errorf(pgerrcode.NotNullViolation, "null value in column %q of relation %q violates not-null constraint", c.Name, t.Name)
+			err := sqlstate.Errorf(pgerrcode.NotNullViolation, "null value in column %q of relation %q violates not-null constraint", c.Name, t.Name)
+			err.Table, err.Column = t.Name, c.Name
+			return err
 		}
 	}
 	if key := t.PrimaryKey; t.Kind != GlobalTable {

@@ -50,6 +50,11 @@ const (
 	IdentityByDefault Identity = "d"
 )
 
+// Words returns when an identity is generated, as SQL has it.
+func (i Identity) Words() string {
+	return map[Identity]string{IdentityAlways: "ALWAYS", IdentityByDefault: "BY DEFAULT"}[i]
+}
+
 // SequenceOwners yields each column that has a sequence, with its table.
 func (c *Catalog) SequenceOwners() iter.Seq2[*Table, *Column] {
 	return func(yield func(*Table, *Column) bool) {

@@ -64,5 +64,7 @@ func (c *Catalog) Adopt(table *Table, now int64) {
 		r.Period = 0
 	}
 	c.SetRetention(table.ID, r)
-	c.SetPeriod(table, r.Period, now)
+	for _, member := range c.Family(table) {
+		c.SetRetention(member.ID, c.Retention(member.ID).WithPeriod(r.Period, now))
+	}
 }

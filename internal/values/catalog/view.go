@@ -4,8 +4,8 @@ package catalog
 // WITH (seen_columns.equipment = 6).
 const SeenColumnsOption = "seen_columns"
 
-// FunctionsOption makes a view as the release that it names would have, which must be UnrevisedRelease. Its buckets of months start on
-// the first, and if it is a roll-up, its functions know only the letters of ASCII.
+// FunctionsOption makes a view as the release that it names would have, which must be UnrevisedRelease. Its origins are read in the
+// session's zone. If it is a roll-up, its buckets of months start on the first, and its functions know only the letters of ASCII.
 const FunctionsOption = "functions_of"
 
 // UnrevisedRelease is the last one before cluster version 7.

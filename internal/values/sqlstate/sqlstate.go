@@ -50,8 +50,8 @@ type Error struct {
 	Position int
 	// Routine is the function of PostgreSQL's by whose name drivers know this error, if they do.
 	Routine string
-	// Table and Constraint are what a row has violated, if they are known.
-	Table, Constraint string
+	// Table, Column and Constraint are what a row has violated, if they are known.
+	Table, Column, Constraint string
 }
 
 func (e *Error) Error() string { return e.Message }
