@@ -326,3 +326,26 @@ func TestAViolationOfNotNullNamesItsTableAndColumn(t *testing.T) {
 		}
 	}
 }
+
+func TestThePartsOfAnAlterTableRunInPostgreSQLsOrder(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE t (n text DEFAULT '1', old int); INSERT INTO t VALUES ('5', 1)")
+	s.Must("ALTER TABLE t ADD UNIQUE (y), ALTER n SET DEFAULT '2', ADD y int, ALTER n TYPE int USING n::int, ALTER n DROP DEFAULT, ADD old text, DROP old")
+	expect(t, s, "INSERT INTO t (y, old) VALUES (3, 'a'); TABLE t ORDER BY n", "2|3|a\n5|NULL|NULL")
+}
+
+func TestAPortalForUpdateHasTheRowsOfItsBind(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+	s.Must("BEGIN")
+	p, sink := prepare(t, s, "SELECT id FROM t FOR UPDATE"), &sqltest.Sink{}
+	opened := false
+	err := s.Open(t.Context(), p, nil, sink, func(struct{}) bool {
+		opened = len(sink.Result.Rows) == 0
+		s.Must("INSERT INTO t VALUES (2)")
+		return true
+	})
+	if err != nil || !p.IsQuery() || !opened || len(sink.Result.Rows) != 1 {
+		t.Errorf("got %v and %v, and it waited for its fetch: %t", sink.Result.Rows, err, opened)
+	}
+}

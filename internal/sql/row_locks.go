@@ -45,6 +45,9 @@ func (x *execution) answerLocking(query *program, width int, tables []*catalog.T
 			rest = rest[len(row):]
 		}
 	}
+	if err == nil {
+		err = x.pauseIfOpened()
+	}
 	if err != nil {
 		return err
 	}

@@ -186,7 +186,7 @@ func (p *planner) plan(tree *pg.Node) error {
 			if p.path == (pgcatalog.SearchPath{}) {
 				p.dependencies = newDependencies(p.catalog, p.relations)
 			}
-			p.isQuery = err == nil && p.change == nil && !query.locks
+			p.isQuery = err == nil && p.change == nil
 			p.onlyReads = err == nil && p.change == nil && !p.role.Writes() && len(query.tables) > 0 && !query.virtual && !p.hasEffects
 			return err
 		}

@@ -9,3 +9,6 @@ Found by a model that tested 0.6.0 (D809, D816, U811).
 | Renaming a table renamed its primary key | The name was derived from the table's | It is stored at the renaming, and a later table of the old name gets `_pkey1` | `TestAPrimaryKeyKeepsItsNameWhenItsTableIsRenamed` |
 
 Two tables that have swapped names each have the other's usual name for their key, so no order of renamings restores them. A restore may therefore take the usual name of a table that it has yet to finish.
+
+Two smaller differences from PostgreSQL went with these. The parts of an `ALTER TABLE` ran as written, and now run in its passes (`TestThePartsOfAnAlterTableRunInPostgreSQLsOrder`).
+A portal `FOR UPDATE` started at its first fetch, and now at its `Bind` (N932, found by a model that tested the fixes; `TestAPortalForUpdateHasTheRowsOfItsBind`).

@@ -13,3 +13,8 @@ Found by a model that tested 0.6.0 (K823, K830, K831, K834, U812, P811, O818), a
 | `23502` named no column, and no error a schema | They do | `TestAViolationOfNotNullNamesItsTableAndColumn` |
 
 The promise that deleted values are gone within an hour now lists the four places that keep them longer.
+
+A user's later statements could push their earlier ones out of the audit log with no trace (K832). From cluster version 8 an entry counts them: `TestTheAuditLogSaysHowManyOfAUsersEntriesItHasDropped`.
+Entries for `UPDATE` were not added. Each would cost a write to the meta range, and would push the others out sooner.
+
+**Not fixed (K833).** A drained machine's key stays a member's. By default all machines have the same one, so there is nothing to revoke. Binding keys to nodes needs an enrolment with the authority's key, which no node has.

@@ -221,6 +221,9 @@ const (
 // EventLoginFailed is the one kind of audited event whose User is only a claim.
 const EventLoginFailed = "login_failed"
 
+// EventDropped stands for the audited events of a user that a log had no room for. It needs cluster version 8.
+const EventDropped = "dropped"
+
 // Observer shows where load has been.
 type Observer interface {
 	// Activity gathers what the nodes that answer remember from since on.

@@ -2,11 +2,13 @@ package meta
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/values/version"
 )
 
 const (
@@ -46,7 +48,7 @@ func (s *state) record(events []backend.Event) {
 		log := s.logs[event.Log]
 		log.add(event)
 		if event.Log.IsAudit() {
-			log.boundAuthors(authorOf(&event))
+			log.boundAuthors(authorOf(&event), s.view.Catalog.ClusterVersion >= version.V8)
 		} else {
 			for log.bytes > maxLogBytes || len(log.events) > MaxEvents {
 				log.dropOldest()
@@ -105,29 +107,50 @@ func (l *eventLog) dropOldest() {
 	l.events = l.events[1:]
 }
 
-// boundAuthors follows an event of the given author.
-func (l *eventLog) boundAuthors(newest string) {
+// boundAuthors follows an event of the given author. With tells, an event of the kind backend.EventDropped stands for those that go.
+func (l *eventLog) boundAuthors(newest string, tells bool) {
 	if l.byAuthor[newest] > maxLogBytes {
-		l.trim(newest, maxLogBytes-trimBytes)
+		l.trim(newest, maxLogBytes-trimBytes, tells)
 	}
 	for l.bytes > maxAuditBytes {
 		largest := slices.MaxFunc(slices.Collect(maps.Keys(l.byAuthor)), func(a, b string) int {
 			return cmp.Or(cmp.Compare(l.byAuthor[a], l.byAuthor[b]), cmp.Compare(a, b))
 		})
 		held := l.byAuthor[largest]
-		l.trim(largest, max(held-trimBytes, held/2))
+		l.trim(largest, max(held-trimBytes, held/2), tells)
 	}
 }
 
+// droppedFormat is the text of an event of the kind backend.EventDropped.
+const droppedFormat = "%d entries up to this time were dropped for lack of room"
+
 // trim drops an author's oldest events, until they take at most that many bytes.
-func (l *eventLog) trim(author string, bytes int) {
-	kept := make([]backend.Event, 0, len(l.events))
+func (l *eventLog) trim(author string, bytes int, tells bool) {
+	kept, held := make([]backend.Event, 0, len(l.events)), l.byAuthor[author]
+	var last backend.Event
+	var dropped, place int
 	for _, e := range l.events {
-		if authorOf(&e) == author && l.byAuthor[author] > bytes {
-			l.count(author, -sizeOf(&e))
-		} else {
+		if authorOf(&e) != author || l.byAuthor[author] <= bytes {
 			kept = append(kept, e)
+			continue
 		}
+		l.count(author, -sizeOf(&e))
+		dropped, last, place = dropped+standsFor(&e), e, len(kept)
+	}
+	note := backend.Event{Log: last.Log, At: last.At, Kind: backend.EventDropped, User: author, Text: fmt.Sprintf(droppedFormat, dropped)}
+	// Each trimming must gain room.
+	if tells && l.byAuthor[author]+sizeOf(&note) < held {
+		kept = slices.Insert(kept, place, note)
+		l.count(author, sizeOf(&note))
 	}
 	l.events = kept
+}
+
+// standsFor returns how many entries are lost with an event.
+func standsFor(e *backend.Event) (entries int) {
+	if e.Kind != backend.EventDropped {
+		return 1
+	}
+	_, _ = fmt.Sscanf(e.Text, droppedFormat, &entries) // trim wrote it.
+	return entries
 }

@@ -67,3 +67,21 @@ func TestNoFloodPushesOutTheEntriesOfOthers(t *testing.T) {
 		t.Errorf("the log has %d bytes, and %d of the admin's entries", bytes, len(kept))
 	}
 }
+
+func TestTheAuditLogSaysHowManyOfAUsersEntriesItHasDropped(t *testing.T) {
+	const sent = 300
+	for active, wantsNotes := range map[version.Cluster]int{version.V7: 0, version.V8: 1} {
+		s := newState()
+		s.run(command{Catalog: must(json.Marshal(catalog.Catalog{Version: s.view.Catalog.Version + 1, ClusterVersion: active}))})
+		event := backend.Event{Log: backend.AuditedChanges, At: time.Unix(1e9, 0), User: "admin", Kind: "user", Text: strings.Repeat("x", 64<<10)}
+		s.run(command{Events: slices.Repeat([]backend.Event{event}, sent)})
+		events := must(restore(s.capture())).currentEvents(backend.AuditedChanges)
+		notes := slices.DeleteFunc(slices.Clone(events), func(e backend.Event) bool { return e.Kind == "user" })
+		if len(notes) != wantsNotes {
+			t.Fatalf("at version %d the log has %d notes", active, len(notes))
+		}
+		if want := fmt.Sprint(sent-len(events)+1, " entries"); wantsNotes > 0 && (notes[0].User != "admin" || !strings.HasPrefix(notes[0].Text, want)) {
+			t.Errorf("the note is %+v, and should tell of %s", notes[0], want)
+		}
+	}
+}

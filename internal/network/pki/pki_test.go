@@ -89,3 +89,12 @@ func TestOperatorsBringTheirOwnCertificates(t *testing.T) {
 		t.Errorf("keys that do not belong together gave %v", err)
 	}
 }
+
+// This is a known issue, so the test is expected to fail. While machines share a key, a drain cannot end one machine's membership.
+func TestNoKeyOfANewClusterServesTwoMachines(t *testing.T) {
+	leaf := mustInit(t, t.TempDir(), "db1.example", "db2.example").current.Load().node.Leaf
+	if leaf.VerifyHostname("db1.example") == nil && leaf.VerifyHostname("db2.example") == nil {
+		t.Skip("expected to fail: one certificate is for both")
+	}
+	t.Error("this now passes: make it a plain test of a drained machine, and remove the known issue")
+}

@@ -12,7 +12,8 @@ import (
 const byPlantOption = "by_plant"
 
 func (e *editor) setByPlant(table *catalog.Table, option *pg.DefElem, reset bool) error {
-	if table.Kind != catalog.GlobalTable {
+	// The same statement may just have given it a device key.
+	if table.Kind != catalog.GlobalTable && (!reset || e.Rewrite == nil) {
 		return sqlstate.Errorf(pgerrcode.WrongObjectType, "only a small table can have %s, and %q is stored by device", byPlantOption, table.Name)
 	}
 	isOn, err := parse.Flag(option)

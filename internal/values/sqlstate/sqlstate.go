@@ -50,8 +50,9 @@ type Error struct {
 	Position int
 	// Routine is the function of PostgreSQL's by whose name drivers know this error, if they do.
 	Routine string
-	// Table, Column and Constraint are what a row has violated, if they are known.
-	Table, Column, Constraint string
+	// Table, Constraint and Column are what a row has violated, if they are known. No error that the meta range stores has those.
+	Table, Constraint string
+	Column            string `cbor:"-"`
 }
 
 func (e *Error) Error() string { return e.Message }
