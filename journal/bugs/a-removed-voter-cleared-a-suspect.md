@@ -6,8 +6,8 @@
 
 **Cause.** The third of the old voters answered that its log was empty. The test for this passed by accident at both versions, since that node exposed the rollback.
 
-**Fix.** A voter that has given its replica up says so, and its answer elects nobody. It still lets the asker follow a leader. Without that, a rebooted voter that had merely missed a move could never learn of it.
+**Fix.** A voter that has given its replica up says so, and counts as absent. A replica that is behind asks the newest members that it has heard of, in place of its own.
 
-**Tests.** `replica`: `TestARemovedVoterClearsNoSuspect`, which now fails if the rollback is exposed, and `TestARebootedVoterThatMissedAMoveCatchesUp`.
+My first version let such an answer count for following a leader, and never for voting. After a power cut, a range then waited for ever for the vote of a member that had missed both a move and the first lives. Four of 2,300 seeds showed that.
 
-**Left.** At version 6, such a voter can still follow a leader of the old voters that was paused throughout. From version 7, lives rule that out.
+**Tests.** `replica`: `TestARemovedVoterClearsNoSuspect`, which now fails if the rollback is exposed, `TestARebootedVoterThatMissedAMoveCatchesUp` and `TestAVoterThatMissedAMoveAndFinalizingHelpsToEndAPowerCut`.

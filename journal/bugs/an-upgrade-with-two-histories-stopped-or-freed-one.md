@@ -8,6 +8,6 @@
 Below cluster version 6 it also skipped table ids without recording them, and 0.6.0 had deleted the guard for that.
 
 **Fix.** A recovery raises the version to the time too. Its command is applied once and never logged, so no replica can differ.
-Below version 7, a catalog that has leapt frees no table while a member is away or a replica has stopped with its own history.
+Below version 7, a catalog that has leapt frees no table while a member is away or a replica has stopped with its own history. A migration that waits beside two histories names them.
 
 **Tests.** `meta`: `TestTheChosenHistoryPassesTheCatalogVersionOfTheOther`. `recovery`: `TestEitherOfTwoCatalogsCanBeChosen`. `sweep`: `TestNoTableIsFreedWhileAnUpgradedClusterMayHaveAnotherHistory`.

@@ -9,6 +9,8 @@
 **Fix.** A command goes whole to a leader if the server's cut is older than the sender's range. A server that is no member of the range takes a detour through a voter.
 It hands a request back once most voters have been silent for 400 ms, and its nodes then ask it last for 5 s.
 
+The router also counted a joint configuration as one, and so gave `53000` where one half had no majority. It now counts each half.
+
 My first version repeated the command at once while the old cut stood, which spun if the leader was behind too. Seed 14 of `TestRollbacks` found that.
 
 **Tests.** `sim`: `TestAServerThatKnowsAnOldCutStillTakesAWrite` and `TestAServerThatIsCutOffFromVotersIsPassedOver`.

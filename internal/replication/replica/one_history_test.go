@@ -146,6 +146,22 @@ func TestARebootedVoterThatMissedAMoveCatchesUp(t *testing.T) {
 	})
 }
 
+// Node 3 is so far behind that it has no lives yet. After a power cut, the others need its vote.
+func TestAVoterThatMissedAMoveAndFinalizingHelpsToEndAPowerCut(t *testing.T) {
+	c := foundCluster(t, 1, 4, 3, true)
+	c.crash(3)
+	c.mustChange(devices, Move{From: 1, To: 4})
+	c.unfinalized = false
+	for _, id := range []topology.NodeID{1, 2, 4} {
+		c.node(id).host.Finalize()
+	}
+	c.run(2 * time.Second)
+	c.mustWrite(devices, testKey(1))
+	c.crashAll()
+	c.startAll()
+	c.mustServeWithin(5 * time.Second)
+}
+
 // Node 3 is the leader that node 2 helped to depose, before that was rolled back.
 func TestARolledBackMachineCountsTowardNoMarkOfALeaderThatItHelpedToDepose(t *testing.T) {
 	inBothVersions(t, 1, 3, 3, func(c *cluster) {

@@ -24,13 +24,30 @@ func (l *rangeLog) end() logEnd { return logEnd{l.termAt(l.lastIndex()), l.lastI
 
 // rejoin stands in for the rule of suspects until a range has lives, as beside nodes of release 0.5.0.
 // After a reboot, the replica hears where the other voters' logs end. It helps nobody to lead or commit until enough have answered, and
-// then nobody with a shorter log to lead. A voter that has been removed shows only that the range has gone on elsewhere, so its answer
-// lets the replica follow a leader, and never elect one.
+// then nobody with a shorter log to lead. A voter that has been removed knows nothing of what came after, so it counts as absent.
 type rejoin struct {
-	ends map[topology.NodeID]logEnd
-	// removed lists the voters that have answered that they are none.
-	removed []topology.NodeID
-	askAt   time.Duration
+	ends  map[topology.NodeID]logEnd
+	askAt time.Duration
+	// newer are the members of the newest generation that a peer has told of, or nil.
+	newer      members
+	generation uint64
+}
+
+// rejoinMembers returns those whose answers count. The replica may be too far behind to know them.
+func (r *replica) rejoinMembers() members {
+	if j := r.rejoin; j.generation > r.state.desc.Generation {
+		return j.newer
+	}
+	return r.state.members
+}
+
+// learnRejoinMembers takes a peer's state.
+func (r *replica) learnRejoinMembers(news *state) {
+	j := r.rejoin
+	if j == nil || news.desc.Generation <= max(j.generation, r.state.desc.Generation) || news.members.withID(r.self) == nil {
+		return
+	}
+	j.newer, j.generation, j.askAt = news.members, news.desc.Generation, r.host.now
 }
 
 // beginRejoin does not wait for the excused.
@@ -71,14 +88,18 @@ func (r *replica) awaits(m *member) bool {
 	return m.ID != r.self && m.Role.Votes() && !answered
 }
 
+func (r *replica) awaitsNode(node topology.NodeID) bool {
+	m := r.rejoinMembers().on(node)
+	return m != nil && r.awaits(m)
+}
+
 // heardEnough reports whether some voter that has answered knows of all that this replica has helped to decide.
-// The answers of some nodes do not count.
-func (r *replica) heardEnough(without ...topology.NodeID) bool {
-	return r.state.members.quorum(func(m *member) standing {
+func (r *replica) heardEnough() bool {
+	return r.rejoinMembers().quorum(func(m *member) standing {
 		switch {
 		case m.ID == r.self:
 			return suspect
-		case r.awaits(m) || slices.Contains(without, m.Node):
+		case r.awaits(m):
 			return absent
 		}
 		return trusted
@@ -87,7 +108,7 @@ func (r *replica) heardEnough(without ...topology.NodeID) bool {
 
 // longestHeard returns the end of the longest log among the voters that have answered.
 func (r *replica) longestHeard() (longest logEnd) {
-	for _, m := range r.state.members {
+	for _, m := range r.rejoinMembers() {
 		if end := r.rejoin.ends[m.Node]; m.Role.Votes() && longest.before(end) {
 			longest = end
 		}
@@ -97,7 +118,7 @@ func (r *replica) longestHeard() (longest logEnd) {
 
 // maySupport reports whether the replica may help to elect a candidate, which may be itself.
 func (r *replica) maySupport(candidate logEnd) bool {
-	return r.rejoin == nil || r.heardEnough(r.rejoin.removed...) && !candidate.before(r.longestHeard())
+	return r.rejoin == nil || r.heardEnough() && !candidate.before(r.longestHeard())
 }
 
 // rejoinAdmits reports whether a message may reach Raft.
@@ -135,10 +156,10 @@ func (r *replica) tickRejoin() {
 		return
 	}
 	j.askAt = h.now + probeInterval
-	for _, m := range r.state.members {
+	for _, m := range r.rejoinMembers() {
 		// Under a leader the others' logs grow, and this one need only reach where they were.
 		if m.ID != r.self && m.Role.Votes() && h.liveness.live(m.Node) && (r.leader == 0 || r.awaits(&m)) {
-			r.tell(m.Node, message{kind: kindAskLogEnd, number: uint64(h.identity.run())})
+			h.frames.send(m.Node, message{kind: kindAskLogEnd, rangeID: r.id, from: r.self, to: m.ID, number: uint64(h.identity.run())})
 		}
 	}
 }
@@ -156,7 +177,7 @@ func (h *Host) answerLogEnd(m *message) {
 			r.rejoiningUntil = map[topology.NodeID]time.Duration{}
 		}
 		r.rejoiningUntil[m.node] = h.now + 3*probeInterval
-		if asker := r.state.members.on(m.node); r.rejoin != nil && asker != nil && r.awaits(asker) {
+		if r.rejoin != nil && r.awaitsNode(m.node) {
 			// The asker may have dropped the last question while it was starting.
 			r.rejoin.askAt = h.now
 		}
@@ -169,11 +190,12 @@ func (r *replica) handleLogEnd(m *message) {
 	if j == nil || m.number != uint64(h.identity.run()) {
 		return
 	}
+	if m.flag {
+		delete(j.ends, m.node)
+		return
+	}
 	_, repeated := j.ends[m.node]
 	j.ends[m.node] = logEnd{m.term, m.index}
-	if j.removed = slices.DeleteFunc(j.removed, func(node topology.NodeID) bool { return node == m.node }); m.flag {
-		j.removed = append(j.removed, m.node)
-	}
 	if !repeated && r.leader == 0 && r.heardEnough() {
 		// A leader whose appends were dropped sends them again.
 		r.election.awaitLeader()

@@ -472,6 +472,8 @@ func (r *replica) handleRaft(m *message) {
 		r.diverge(m.node)
 		return
 	case !r.rejoinAdmits(m.raft):
+		// The sender may know of newer members.
+		h.frames.send(m.node, r.probeMessage())
 		return
 	case kind == raftpb.MsgPreVote && !r.election.admitPreVote(m):
 		return

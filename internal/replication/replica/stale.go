@@ -185,6 +185,7 @@ func (h *Host) handleNews(m *message) {
 		}
 	}
 	if r := h.replicas[m.rangeID]; r != nil {
+		r.learnRejoinMembers(&news)
 		r.hearOfCommit(news.index, news.term)
 	}
 }

@@ -106,6 +106,9 @@ func (s *scene) run() {
 		for _, node := range s.nodes("voters") {
 			described.Replicas = append(described.Replicas, topology.Replica{Node: node, Role: topology.Voter})
 		}
+		for _, node := range s.nodes("outgoing") {
+			described.Replicas = append(described.Replicas, topology.Replica{Node: node, Role: topology.OutgoingVoter})
+		}
 		if s.Directory.Learn(described, topology.NodeID(arg[int](s, "leader"))); votes(s.Node, described) {
 			s.copy()
 		}

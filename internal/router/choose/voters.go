@@ -82,7 +82,7 @@ func (d *direct) Watch(r *Request, key keys.Key, waited time.Duration) bool {
 // MostVotersSilent reports whether those of a key's range that have left probes unanswered for so long leave it no majority.
 func (v *View) MostVotersSilent(key keys.Key, now, length time.Duration) bool {
 	entry, found := v.Directory.Lookup(key)
-	return found && !hasMajority(entry.Range, func(node topology.NodeID) bool { return !v.Peers.Of(node).SilentFor(now, length) })
+	return found && !entry.Range.HasMajority(func(node topology.NodeID) bool { return !v.Peers.Of(node).SilentFor(now, length) })
 }
 
 func (d *direct) Refused(r *Request, node topology.NodeID, key keys.Key, _ *sqlstate.Error, absent protocol.Absence) {
@@ -104,21 +104,23 @@ func (d *direct) LacksMajority(r *Request, key keys.Key) (*topology.Range, bool)
 		since := time.Duration(d.MetaFailingSince.Load())
 		return nil, since != 0 && r.Now-since >= missingAfter
 	}
-	return entry.Range, !hasMajority(entry.Range, func(node topology.NodeID) bool {
+	return entry.Range, !entry.Range.HasMajority(func(node topology.NodeID) bool {
 		return !d.Peers.Of(node).SilentFor(r.Now, missingAfter) && !d.Range(entry.Range).absentees.has(node, entry.Range, r.Now)
 	})
 }
 
 // MissingVoters returns, in order, those of a range that are suspected or absent, or nil if the others are a majority.
 func (v *View) MissingVoters(described *topology.Range, now time.Duration) (missing []topology.NodeID) {
-	if hasMajority(described, func(node topology.NodeID) bool {
-		present := !v.Peers.Of(node).Suspected && !v.Range(described).absentees.has(node, described, now)
-		if !present {
-			missing = append(missing, node)
-		}
-		return present
-	}) {
+	present := func(node topology.NodeID) bool {
+		return !v.Peers.Of(node).Suspected && !v.Range(described).absentees.has(node, described, now)
+	}
+	if described.HasMajority(present) {
 		return nil
+	}
+	for _, member := range described.Replicas {
+		if member.Role.Votes() && !present(member.Node) {
+			missing = append(missing, member.Node)
+		}
 	}
 	slices.Sort(missing)
 	return missing
@@ -130,20 +132,6 @@ func votes(node topology.NodeID, described *topology.Range) bool {
 	}
 	member, found := described.ReplicaOn(node)
 	return found && member.Role == topology.Voter
-}
-
-func hasMajority(described *topology.Range, counts func(topology.NodeID) bool) bool {
-	margin := 0
-	for _, member := range described.Replicas {
-		switch {
-		case !member.Role.Votes():
-		case counts(member.Node):
-			margin++
-		default:
-			margin--
-		}
-	}
-	return margin > 0
 }
 
 // absentees holds what each replica of a range last said of its absence, unless it has since

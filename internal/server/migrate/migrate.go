@@ -14,6 +14,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,6 +103,7 @@ func (m *Migration) Run(ctx context.Context) {
 			if suspects := m.config.Wait(); suspects != "" {
 				err = fmt.Errorf("%w; %s", err, suspects)
 			}
+			err = cmp.Or(m.awaitedChoice(ctx), err)
 			m.awaited.Store(&err)
 		}
 		if err := m.Pending(); err != nil && time.Now().After(notice) && ctx.Err() == nil {
@@ -112,6 +114,17 @@ func (m *Migration) Run(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// awaitedChoice returns nil unless a range of this node has two histories, with which the meta range may take no change.
+func (m *Migration) awaitedChoice(ctx context.Context) error {
+	status, _ := m.config.Host.Status(ctx)
+	for _, r := range status.Ranges {
+		if len(r.Diverged) > 0 {
+			return fmt.Errorf("one of the two histories of range %d to be chosen with shoal recover; nodes %v hold the one that has stopped", r.Range.ID, r.Diverged)
+		}
+	}
+	return nil
 }
 
 // round returns what it waits for.

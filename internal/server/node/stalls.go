@@ -104,10 +104,12 @@ func (n *Node) watchStalls(ctx context.Context) {
 const busyMillis = 100
 
 func (n *Node) stallEvent(kind, format string, length time.Duration, detail string) backend.Event {
-	return backend.Event{
-		At: time.UnixMicro(n.meta.Now()), Kind: kind, Node: n.ID(),
-		Reason: fmt.Sprintf("node %d "+format, n.ID(), length.Round(time.Millisecond), detail),
+	event := backend.Event{Kind: kind, Node: n.ID(), Reason: fmt.Sprintf("node %d "+format, n.ID(), length.Round(time.Millisecond), detail)}
+	// A node that has no cluster time yet leaves the date to Record.
+	if now := n.meta.Now(); now != 0 {
+		event.At = time.UnixMicro(now)
 	}
+	return event
 }
 
 // pauseCause tells by the CPU that the process used meanwhile.

@@ -25,9 +25,14 @@ var (
 // maxFailures is how many failed seeds end a search.
 const maxFailures = 10
 
+// heapPerRun is several times what one run has in use.
+const heapPerRun = 128 << 20
+
 func TestSeeds(t *testing.T) {
-	// Runs keep so little that the collector would otherwise take half the time.
-	defer debug.SetGCPercent(debug.SetGCPercent(1000))
+	// Runs keep so little that the collector would otherwise take half the time. But their routers' pools keep finished runs
+	// for one more collection, so a goal in proportion to what is live would grow without end.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0))*heapPerRun + 4*heapPerRun))
 	var trace io.Writer
 	if *narrate {
 		trace = os.Stdout

@@ -38,6 +38,8 @@ func (c *Cluster) Upgrade(slots ...int) {
 	c.t.Helper()
 	for _, i := range slots {
 		upgrade(&c.slots[i].config)
+		// No such release leaves a life behind.
+		c.slots[i].config.MachineMemory = nil
 		c.Restart(i)
 	}
 }
