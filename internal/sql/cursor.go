@@ -136,7 +136,7 @@ func (p *planner) planDeclare(node *pg.DeclareCursorStmt) error {
 func (x *execution) declare(name string, columns []Column, held bool, query *program) error {
 	t := &x.session.transaction
 	switch {
-	case !t.explicit && !held:
+	case x.last && !t.explicit && !held:
 		return errNoBlock("DECLARE CURSOR")
 	case t.cursor(name) != nil:
 		return sqlstate.Errorf(pgerrcode.DuplicateCursor, "cursor %q already exists", name)

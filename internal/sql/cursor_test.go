@@ -77,3 +77,16 @@ func TestAnAbandonedFetchMovesItsCursorByItsWholeCount(t *testing.T) {
 	_, err := s.Run("FETCH 1 FROM c")
 	expectCode(t, err, pgerrcode.ObjectNotInPrerequisiteState)
 }
+
+func TestACursorLastsForTheRestOfItsMessage(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	expect(t, s, "DECLARE c CURSOR FOR SELECT 7; FETCH c", "7")
+	expectFailure(t, s, "FETCH c", pgerrcode.InvalidCursorName)
+	expectFailure(t, s, "DECLARE c CURSOR FOR SELECT 7", pgerrcode.NoActiveSQLTransaction)
+}
+
+func TestABeginThatFailsOpensNoBlock(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	expectFailure(t, s, "TABLE equipment; BEGIN ISOLATION LEVEL REPEATABLE READ", pgerrcode.ActiveSQLTransaction)
+	expect(t, s, "SELECT 1", "1")
+}

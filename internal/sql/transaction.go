@@ -195,11 +195,16 @@ func (p *planner) planTransaction(node *pg.TransactionStmt) {
 }
 
 func (x *execution) begin(options []*pg.Node) error {
-	if x.session.transaction.explicit {
+	t := &x.session.transaction
+	wasExplicit := t.explicit
+	if wasExplicit {
 		x.warn(pgerrcode.ActiveSQLTransaction, "there is already a transaction in progress")
 	}
-	x.session.transaction.explicit = true
-	return x.setCharacteristics("", options)
+	t.explicit = true
+	err := x.setCharacteristics("", options)
+	// A BEGIN that fails opens no block.
+	t.explicit = wasExplicit || err == nil
+	return err
 }
 
 func (x *execution) end(node *pg.TransactionStmt) (tag string, err error) {

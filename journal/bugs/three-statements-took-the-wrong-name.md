@@ -12,3 +12,4 @@ Two tables that have swapped names each have the other's usual name for their ke
 
 Two smaller differences from PostgreSQL went with these. The parts of an `ALTER TABLE` ran as written, and now run in its passes (`TestThePartsOfAnAlterTableRunInPostgreSQLsOrder`).
 A portal `FOR UPDATE` started at its first fetch, and now at its `Bind` (N932, found by a model that tested the fixes; `TestAPortalForUpdateHasTheRowsOfItsBind`).
+The same tester found that `DECLARE` was refused in a message of several statements, and that a failed `BEGIN` left a failed block (`TestACursorLastsForTheRestOfItsMessage`, `TestABeginThatFailsOpensNoBlock`).
