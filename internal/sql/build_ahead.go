@@ -107,7 +107,8 @@ func addBuilding(c *catalog.Catalog, planned []rules.Demands) error {
 				if others[i].IsUnfinished() && others[i].IsLike(index) {
 					continue
 				}
-				building.Lost, others = others[i].Lost, slices.Delete(others, i, i+1)
+				building.Lost = others[i].Lost
+				others = slices.Delete(others, i, i+1)
 			}
 			building.ID, building.Building = c.NewID(), true
 			table.Rules.Indexes = append(others, building)

@@ -349,3 +349,21 @@ func TestAPortalForUpdateHasTheRowsOfItsBind(t *testing.T) {
 		t.Errorf("got %v and %v, and it waited for its fetch: %t", sink.Result.Rows, err, opened)
 	}
 }
+
+func TestAReindexThatFailsKeepsTheIndexesThatWereLost(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must(recipesWithRows + "; ALTER TABLE recipes ADD UNIQUE (id, revision)")
+	_ = c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
+		c.LoseIndexes()
+		return nil
+	})
+	lost := c.Catalog().Tables["recipes"].Rules.Indexes[0].ID
+	c.BeforeRead = func() error { return sqlstate.Errorf(sqlstate.Unavailable, "a range has no majority") }
+	expectFailure(t, s, "REINDEX DATABASE", sqlstate.Unavailable)
+	c.BeforeRead = nil
+	if indexes := c.Catalog().Tables["recipes"].Rules.Indexes; len(indexes) != 1 || !indexes[0].Lost || indexes[0].ID == lost {
+		t.Fatalf("the table has the indexes %+v", indexes)
+	}
+	expect(t, s, "REINDEX DATABASE; SELECT indisvalid FROM pg_index WHERE indexrelid = 'recipes_id_revision_key'::regclass", "t")
+}

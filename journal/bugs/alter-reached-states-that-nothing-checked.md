@@ -18,4 +18,11 @@ Ids for checks would have needed cluster version 8. Positions do as well, since 
 
 **Tests.** `TestADefinitionThatWouldLeaveSomethingBrokenIsRefused`, `TestWhatAnEarlierReleaseLeftBrokenHoldsUpNoDefinition`, `TestAViewAndAKeyThatBreaksItDoNotBothCommit`, `TestANewTypeKeepsTheMeaningOfADefaultAndACheck`, `TestNoDefinitionReadsTheRowsOfAHalfRestoredTable`, `TestTheDefinitionsOfAnyCatalogMakeItAgain`.
 
-**Cost.** A definition clones and compares the catalog once more, and binds the views above what it changed.
+**Cost.** A definition clones and compares the catalog once more, and binds the views above what it changed. These are a `CREATE TABLE` and a `DROP TABLE` in one process on a shared machine, in turn and three times each.
+
+| Tables | Before, ms | After, ms |
+| --- | --- | --- |
+| 10 | 0.50 to 0.70 | 0.87 to 1.20 |
+| 5,000 | 96 to 144 | 211 to 271 |
+
+A query by key took 5.3 to 6.2 µs before, and 5.5 to 7.0 after.

@@ -10,3 +10,4 @@ Found by a model that tested 0.6.0 (D812, D813), and by one that tested the fixe
 | A query by an index missed a row that its transaction had written | Another commit took the entry away, and the transaction had none of its own | Its own versions of stored rows are candidates too | `TestAnIndexFindsARowThatItsTransactionWroteAndAnotherHasChanged` |
 
 Having the second builder wait would need a lease to tell whether the first is alive. Joining needs nothing, and also lets a statement go on from where a dead one stopped.
+The first version read an index's `Lost` after deleting it from its list, so a `REINDEX` that failed dropped the constraint. A test of real recoveries showed it, and `TestAReindexThatFailsKeepsTheIndexesThatWereLost` now does.
