@@ -12,3 +12,14 @@
 | A grant on a table by device passed to a small table of that name, and showed all plants | The namesake's grants are kept | The restore is refused, and names the grant |
 
 **Tests.** Those of `internal/tools/backup/replace_test.go`.
+
+A model that tested 0.7.0 found more of the kind (N960, N963 to N966).
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| After a restore had stopped, the advised `TRUNCATE` opened the table with no constraints | Rules come after the data, and only the command knew them | The table records the rules that it is owed, and stays closed until it has them. Options that say how writes are read are set before the data |
+| A retention of five years became the backup's 30 days | The table's options went with it | It keeps its namesake's retention, and the restore prints the backup's |
+| Gateways wrote to the table that was put aside | Tag maps follow a renaming | The restore prints the call that points each back. It cannot know that the renaming was only to make room |
+| A killed restore set a sequence back | It was lowered to the backup's, and then raised | It is never lowered |
+
+Making the rules before the data would need no record. But rows that fail one must still be loaded, and foreign keys would dictate an order.

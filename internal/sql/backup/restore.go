@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/catalog"
@@ -53,6 +55,12 @@ func (r *Restore) BarsAny(c *catalog.Catalog) bool { return len(c.Restoring) > 0
 func (r *Restore) Check(c *catalog.Catalog, table *catalog.Table) error {
 	if r.joined || !slices.Contains(c.Restoring, table.ID) {
 		return nil
+	}
+	if len(table.Owed) > 0 {
+		err := sqlstate.Errorf(sqlstate.Unavailable, "table %q cannot be used until its restore has ended; if that has stopped, drop it, or truncate it and restore it again", table.Name)
+		err.Hint = fmt.Sprintf("It may lack its constraints and indexes. To use it as it is, an admin can run SELECT shoal.join_restore(); %s; SELECT shoal.end_restore(%d);",
+			strings.Join(table.Owed, "; "), table.ID)
+		return err
 	}
 	err := sqlstate.Errorf(sqlstate.Unavailable, "table %q cannot be used until its restore has ended; if that has stopped, drop or truncate it", table.Name)
 	err.Hint = "An admin's session can read what is there after SELECT shoal.join_restore()."

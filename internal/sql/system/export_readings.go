@@ -27,6 +27,7 @@ var backupFunctions = map[string]struct {
 	"begin_restore":   {beginRestore, types.Int8, []types.Type{types.Text}},
 	"write_segment":   {writeSegment, types.Bytea, []types.Type{types.Bytea, types.Bytea}},
 	"adopt":           {adopt, types.Bool, []types.Type{types.Int8, types.Bytea}},
+	"owe_rules":       {oweRules, types.Bool, []types.Type{types.Text, types.TextArray}},
 	"join_restore":    {joinRestore, types.Bool, nil},
 	"load_restore":    {loadRestore, types.Bool, []types.Type{types.Int8}},
 	"note_backup":     {noteBackup, types.Bool, []types.Type{types.Timestamptz}},

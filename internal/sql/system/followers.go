@@ -16,7 +16,7 @@ import (
 	"shoal/internal/values/version"
 )
 
-func checkSweeps(s Session) error {
+func checkV8(s Session) error {
 	if s.Committed().ClusterVersion >= version.V8 {
 		return nil
 	}
@@ -24,7 +24,7 @@ func checkSweeps(s Session) error {
 }
 
 func exportLogPage(s Session, args []types.Value) (types.Value, error) {
-	if err := checkSweeps(s); err != nil {
+	if err := checkV8(s); err != nil {
 		return types.Null(), err
 	}
 	page, err := s.Backup().Changes(s.Context(), []byte(args[0].Text()))
@@ -34,7 +34,7 @@ func exportLogPage(s Session, args []types.Value) (types.Value, error) {
 func markMoment(s Session, args []types.Value) (types.Value, error) {
 	const mostBytes = 4 << 10
 	var mark export.Mark
-	if err := checkSweeps(s); err != nil {
+	if err := checkV8(s); err != nil {
 		return types.Null(), err
 	} else if text := args[0].Text(); len(text) > mostBytes || json.Unmarshal([]byte(text), &mark) != nil || mark.Follower == "" {
 		return invalid("that is no mark of a following backup")
@@ -46,7 +46,7 @@ func markMoment(s Session, args []types.Value) (types.Value, error) {
 // listFollowed returns the mark that has saved most, for each place. It does not wait long for the range that keeps them.
 func listFollowed(s Session) (places []export.Mark, _ error) {
 	const patience = 2 * time.Second
-	if s.Committed().Settings.BackupChanges == 0 || checkSweeps(s) != nil {
+	if s.Committed().Settings.BackupChanges == 0 || checkV8(s) != nil {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(s.Context(), patience)

@@ -121,7 +121,7 @@ func auditOf(function string) audit.Action {
 	case "create_token", "drop_token", "export_accounts", "import_accounts", "limit_to_plants", "map_tags":
 		return audit.User
 	case "export", "export_lines", "outline", "read_segment", "keep_segments", "write_segment", "adopt", "join_restore", "load_restore", "owns_backup", "note_backup",
-		"export_claims", "import_claims", "export_moment", "start_log", "export_log", "export_log_page", "mark_moment":
+		"export_claims", "import_claims", "export_moment", "start_log", "export_log", "export_log_page", "mark_moment", "owe_rules":
 		return audit.None
 	}
 	return audit.Cluster

@@ -2,6 +2,7 @@ package system
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 
@@ -32,6 +33,26 @@ func beginRestore(s Session, args []types.Value) (id types.Value, err error) {
 	return id, err
 }
 
+// oweRules is for a table that its transaction has made or truncated.
+func oweRules(s Session, args []types.Value) (types.Value, error) {
+	if err := checkV8(s); err != nil {
+		return types.Null(), err
+	}
+	return types.NewBool(true), s.ChangeDraft(func(c *catalog.Catalog) error {
+		table := c.Tables[args[0].Text()]
+		if table == nil {
+			return sqlstate.Errorf(pgerrcode.UndefinedTable, "no table is named %q", args[0].Text())
+		}
+		table.Owed = nil
+		for _, statement := range args[1].Elements() {
+			if !statement.IsNull() {
+				table.Owed = append(table.Owed, strings.Clone(statement.Text()))
+			}
+		}
+		return nil
+	})
+}
+
 func joinRestore(s Session, _ []types.Value) (types.Value, error) {
 	s.Restore().Join(0)
 	return types.NewBool(true), nil
@@ -49,7 +70,11 @@ func loadRestore(s Session, args []types.Value) (types.Value, error) {
 
 func endRestore(s Session, args []types.Value) (types.Value, error) {
 	return types.NewBool(true), s.ChangeCatalog(func(c *catalog.Catalog) error {
-		c.Restoring = othersRestoring(c, catalog.TableID(args[0].Int()))
+		id := catalog.TableID(args[0].Int())
+		if table := c.TableByID(id); table != nil && table.Owed != nil {
+			c.Tables[table.Name].Owed = nil
+		}
+		c.Restoring = othersRestoring(c, id)
 		return nil
 	})
 }

@@ -86,6 +86,9 @@ func (p *Page) Apply(files segment.Files, changes []*Changes) error {
 				return err
 			}
 		}
+		if err := r.checkFree(s, c.Came); err != nil {
+			return err
+		}
 		s.giveCodes(c)
 		if err := s.checkTexts(); err != nil {
 			return err
@@ -107,6 +110,22 @@ var ErrMisfit = errors.New("the changes do not fit the backup")
 
 func errMisfit(s *Sensor, time int64) error {
 	return fmt.Errorf("%w: the sensor %q of %s has another reading at %d", ErrMisfit, s.Name, s.Device, time)
+}
+
+// checkFree fails if the sensor has a reading at the time of one of some, which are in order.
+func (r *pageReader) checkFree(s *Sensor, came []Reading) error {
+	if len(came) == 0 || s.Outline.Count == 0 || came[0].Time > s.Outline.LastTime {
+		return nil
+	}
+	r.summaries = false
+	return r.read(s, scan.Window{From: came[0].Time, To: min(came[len(came)-1].Time, s.Outline.LastTime)}, func(times []int64, _ []float64) error {
+		for _, time := range times {
+			if _, found := slices.BinarySearchFunc(came, time, func(r Reading, time int64) int { return cmp.Compare(r.Time, time) }); found {
+				return errMisfit(s, time)
+			}
+		}
+		return nil
+	})
 }
 
 // remove takes out the readings that went, and bars each stretch of deleted times in which none is left.

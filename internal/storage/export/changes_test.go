@@ -1,9 +1,11 @@
 package export
 
 import (
+	"errors"
 	"math"
 	"testing"
 
+	"shoal/internal/storage/block"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/keys"
 )
@@ -26,5 +28,15 @@ func TestNewTextsTakeThePlaceOfTheEmptyDictionaryThatErasingLeaves(t *testing.T)
 	}
 	if code := int64(page.Sensors[0].Outline.Last); len(stored[code]) != 1 || stored[code][0] != "fault" || stored[0][0] != "idle" {
 		t.Errorf("the reading has the code %d, and the dictionaries are %v", code, stored)
+	}
+}
+
+func TestAReadingThatComesAtATimeThatThePageHasDoesNotFit(t *testing.T) {
+	for at, want := range map[int64]error{15: nil, 20: ErrMisfit} {
+		page := Page{Sensors: []Sensor{NewSensor(keys.FirstDevice, "heat")}}
+		page.Sensors[0].Add(new(block.Encoder), []int64{10, 20, 30}, []float64{1, 2, 3})
+		if err := page.Apply(segment.Files{}, []*Changes{{Came: []Reading{{Time: at}, {Time: 40}}}}); !errors.Is(err, want) {
+			t.Errorf("a reading at %d gives %v", at, err)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -35,6 +36,41 @@ func (s *schemaMaker) closing(made client.Definition) (statements string) {
 		}
 	}
 	return statements
+}
+
+// owing returns what must follow a table's statement, so that no TRUNCATE opens it before it has its rules.
+func (s *schemaMaker) owing(table client.Definition) string {
+	if !s.canOwe || table.Kind != client.RowTable || !s.closes(table) {
+		return ""
+	}
+	var owed []string
+	for _, d := range s.manifest.Definitions {
+		if d.Kind == client.Rule && s.tableOfRule(d) == table.Name {
+			owed = append(owed, literal(d.Statement))
+		}
+	}
+	if owed == nil {
+		return ""
+	}
+	return fmt.Sprintf("; SELECT shoal.owe_rules(%s, ARRAY[%s])", literal(table.Name), strings.Join(owed, ", "))
+}
+
+// tableOfRule parses each statement once.
+func (s *schemaMaker) tableOfRule(d client.Definition) string {
+	if _, known := s.ruleTables[d.Statement]; !known {
+		s.ruleTables[d.Statement] = ruleOf(d).table
+	}
+	return s.ruleTables[d.Statement]
+}
+
+// mustWait is false for the options that say how a closed table reads what is sent to it, on which no load depends.
+func (s *schemaMaker) mustWait(d client.Definition) bool {
+	for _, option := range []string{".quality_codes", ".late_readings", ".reorder_window"} {
+		if table, isOne := strings.CutSuffix(d.Name, option); isOne && d.Kind == client.Setting && s.closed[table] != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // closeTables closes any among some definitions that are still open.

@@ -80,8 +80,8 @@ type Manifest struct {
 	Added int64 `json:"-"`
 	// KeptAccounts, after a restore, lists the users and tokens that the cluster already had, with other secrets.
 	KeptAccounts []string `json:"-"`
-	// Dropped, after a restore of some tables, has the constraints, indexes and options that those had in the cluster, and lack in the backup.
-	Dropped []string `json:"-"`
+	// Advice, after a restore of some tables, has what differs from their namesakes in the cluster.
+	Advice []Advice `json:"-"`
 	// Withheld, after a restore, holds the retentions that were not set because they would hide some
 	// of what was restored. Each is the statements for one table and its companions.
 	Withheld []string `json:"-"`

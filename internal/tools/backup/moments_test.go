@@ -26,14 +26,10 @@ func TestAMomentHasTheHistoryThatALongerRetentionHasLetIn(t *testing.T) {
 	source := nodetest.Start(t, 1, sealAtOnce)
 	c := source.Connect(0)
 	const load = "INSERT INTO readings SELECT 'p', 'l', 'd', '%s', to_timestamp(n * 86400 + 43200), n FROM generate_series(%d, %d) n"
-	mustRun(t, c, fmt.Sprintf(load, "old", 1, 30), keepSince("readings", 20), "ALTER TABLE readings SET (late_readings = 'store')")
+	mustRun(t, c, fmt.Sprintf(load, "old", 21, 30), keepSince("readings", 20), "ALTER TABLE readings SET (late_readings = 'store')")
 	f := follow(t, source, t.TempDir(), 1)
 	f.stop()
-	// The line shows the same readings under both retentions, and its segments have others.
-	mustRun(t, c, keepSince("readings", 0), "DELETE FROM readings WHERE ts < '1970-01-21'", keepSince("readings", 20))
-	if _, err := backup.Write(t.Context(), f.target, f.dir, backup.Options{}); err != nil {
-		t.Fatal(err)
-	}
+	// The line shows the same readings under both retentions, so this backup takes over its part.
 	mustRun(t, c, keepSince("readings", 0))
 	if _, err := backup.Write(t.Context(), f.target, f.dir, backup.Options{}); err != nil {
 		t.Fatal(err)

@@ -2,15 +2,20 @@ package backup_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tests/tier"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
+	"shoal/internal/values/sqlstate"
 )
 
 func TestRowsWithNullsAreRestoredWhateverTheirColumnsSay(t *testing.T) {
@@ -130,7 +135,98 @@ func TestARestoreOfATableSaysWhatItDropsAndRefreshesItsViews(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got := valueOf(t, connection, "SELECT count::text FROM total"); got != "1" || len(manifest.Dropped) != 1 || !strings.Contains(manifest.Dropped[0], "INDEX later") {
-		t.Errorf("the view counts %s, and the restore has dropped %q", got, manifest.Dropped)
+	if got := valueOf(t, connection, "SELECT count::text FROM total"); got != "1" || len(manifest.Advice) != 1 || !strings.Contains(manifest.Advice[0].Statement, "INDEX later") {
+		t.Errorf("the view counts %s, and the restore advises %q", got, manifest.Advice)
 	}
+}
+
+// stopAt returns a context that ends once a restore is about to send some text, and a target on which that never arrives.
+func stopAt(t *testing.T, c *nodetest.Cluster, text string) (context.Context, client.Target) {
+	ctx, stop := context.WithCancel(t.Context())
+	t.Cleanup(stop)
+	return ctx, watched(t, c.SQLURL(0), func(sent []byte) bool {
+		if bytes.Contains(sent, []byte(text)) || ctx.Err() != nil {
+			stop()
+			clear(sent)
+		}
+		return ctx.Err() != nil
+	})
+}
+
+func TestATableWhoseRestoreHasStoppedTakesNoRowsWithoutItsRules(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection := c.Connect(0)
+	mustRun(t, connection, "CREATE TABLE jobs (id int PRIMARY KEY, code text UNIQUE CHECK (code <> 'it''s'))", "INSERT INTO jobs VALUES (1, 'a')", "ALTER TABLE readings SET (quality_codes = da)")
+	dir := backUp(t, c)
+	const twins = "INSERT INTO jobs VALUES (2, 'x'), (3, 'x')"
+	for _, mend := range []func(hint string){
+		func(string) { mustRestore(t, c, dir, "jobs") },
+		func(hint string) {
+			_, steps, _ := strings.Cut(hint, "can run ")
+			mustRun(t, c.Connect(0), strings.Split(steps, ";")...)
+		},
+	} {
+		mustRun(t, connection, "TRUNCATE jobs")
+		ctx, target := stopAt(t, c, "load_restore")
+		if _, err := backup.Restore(ctx, target, dir, backup.Options{Tables: []string{"jobs", "readings"}}); err == nil {
+			t.Fatal("the restore did not stop")
+		}
+		mustRun(t, connection, "TRUNCATE jobs, readings, text_readings")
+		_, err := connection.Exec(t.Context(), twins)
+		refusal, _ := errors.AsType[*pgconn.PgError](err)
+		if client.Code(err) != sqlstate.Unavailable {
+			t.Fatalf("two rows with one code give %v", err)
+		}
+		mend(refusal.Hint)
+		if got := answer(t, connection, twins); got != "error 23505" {
+			t.Errorf("once it is mended, they give %s", got)
+		}
+		c.Await(0, "1", "SELECT count(*) FROM shoal.definitions WHERE name = 'readings.quality_codes'")
+	}
+}
+
+func TestARestoreNeverLowersASequenceEvenForAMoment(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection := c.Connect(0)
+	mustRun(t, connection, "CREATE TABLE jobs (id serial PRIMARY KEY, n int)", "INSERT INTO jobs (n) VALUES (1)")
+	dir := backUp(t, c)
+	mustRun(t, connection, "SELECT setval('jobs_id_seq', 5000)", "TRUNCATE jobs")
+	mustRestore(t, c, dir, "jobs")
+	if got := valueOf(t, connection, "SELECT times_set_back || ' ' || (last_value >= 5000) FROM shoal.sequences"); got != "0 true" {
+		t.Errorf("the times that it was set back, and whether it is ahead, are %s", got)
+	}
+}
+
+func TestARestoredTableKeepsTheRetentionOfItsNamesake(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection := c.Connect(0)
+	mustRun(t, connection, "ALTER TABLE readings SET (retention = '30 days')")
+	dir, queries := backUp(t, c), []string{"SELECT table_name, retention FROM shoal.retention"}
+	for _, change := range []string{"SET (retention = '5 years')", "RESET (retention)"} {
+		mustRun(t, connection, "ALTER TABLE readings "+change)
+		want := answers(t, connection, queries)
+		manifest, err := backup.Restore(t.Context(), client.Target{c.SQLURL(0)}, dir, backup.Options{Tables: []string{"readings"}})
+		if err != nil || !strings.Contains(fmt.Sprint(manifest.Advice), "'30d'") {
+			t.Fatalf("the restore gave %v, and %+v", err, manifest)
+		}
+		expectAnswers(t, connection, queries, want)
+	}
+}
+
+func TestARestoreNamesTheTokensThatWriteToTheTableThatWasPutAside(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection := c.Connect(0)
+	mustRun(t, connection, "SELECT shoal.create_token('gateway', 'write')", "SELECT shoal.map_tags('gateway', '{plant}', '{line}', '{device}')")
+	dir := backUp(t, c)
+	mustRun(t, connection, "ALTER TABLE readings RENAME TO damaged")
+	manifest, err := backup.Restore(t.Context(), client.Target{c.SQLURL(0)}, dir, backup.Options{Tables: []string{"readings"}})
+	if err != nil || len(manifest.Advice) != 1 {
+		t.Fatalf("the restore gave %v, and %+v", err, manifest)
+	}
+	mustRun(t, connection, manifest.Advice[0].Statement)
+	c.Await(0, "readings", "SELECT table_name FROM shoal.tag_maps")
 }

@@ -32,7 +32,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	}
 	isPartial := options.Tables != nil
 	target.Await(ctx)
-	schema := schemaMaker{target: target, manifest: manifest, isPartial: isPartial}
+	schema := schemaMaker{target: target, manifest: manifest, isPartial: isPartial, ruleTables: map[string]string{}}
 	// A paused node could drop a table long after the restore had succeeded without it.
 	if err := target.RetryUnlessSilent(ctx, 0, joined(ctx, func(connection *pgx.Conn) error { return schema.try(ctx, connection) })); err != nil {
 		return nil, err
@@ -61,7 +61,13 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 		err = target.Retry(ctx, 0, func(connection *pgx.Conn) error { return schema.closed.open(ctx, connection) })
 	}
 	if err == nil && isPartial {
-		err = target.Retry(ctx, 0, func(connection *pgx.Conn) error { return schema.reviewReplaced(ctx, connection) })
+		err = target.Retry(ctx, 0, func(connection *pgx.Conn) error {
+			advice, err := schema.reviewReplaced(ctx, connection)
+			if err == nil {
+				manifest.Advice = append(manifest.Advice, advice...)
+			}
+			return err
+		})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the data is restored, but not all sequences, retentions and settings are; %s: %w", options.remedyFor(err), err)
@@ -123,59 +129,6 @@ func (o Options) remedyFor(err error) (remedy string) {
 		return "unless another restore has taken its place, " + remedy
 	}
 	return remedy
-}
-
-// restoreCounters sets the backup's sequences, but leaves none behind where the cluster had that of the same column.
-// It sets none whose table has been replaced or opened, since that may have given out values.
-func restoreCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest, had map[string]counter, closed closedTables) error {
-	for _, d := range manifest.Definitions {
-		if d.Kind != client.Sequence {
-			continue
-		}
-		var owner string
-		for table := range closed {
-			if belongsTo(d, table) {
-				owner = table
-			}
-		}
-		if err := closed.exec(ctx, connection, owner, d.Statement); err != nil {
-			return fmt.Errorf("%s: %w", d.Name, err)
-		}
-	}
-	return raiseCounters(ctx, connection, manifest, had, closed)
-}
-
-// raiseCounters moves the sequences of the backup's tables up to where the cluster had them.
-func raiseCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest, had map[string]counter, closed closedTables) error {
-	counters, err := readCounters(ctx, connection)
-	for name, c := range counters {
-		for oldName, old := range had {
-			// Its column may have been renamed since the backup, or itself, or both.
-			isSame := oldName == name || old.table == c.table && (old.column == c.column || isAlone(had, old) && isAlone(counters, c))
-			isAhead := old.value > c.value || old.value == c.value && old.used
-			if err != nil || !isSame || !isAhead || !hasTable(manifest.Definitions, c.table) {
-				continue
-			}
-			raised := c
-			raised.value, raised.used = old.value, old.used
-			if err = closed.exec(ctx, connection, c.table, raised.statement()); err == nil {
-				c = raised
-			} else if client.Code(err) == pgerrcode.NumericValueOutOfRange {
-				err = nil // That was a column of a wider type.
-			}
-		}
-	}
-	return err
-}
-
-// isAlone reports whether a counter's table has no other among some.
-func isAlone(all map[string]counter, c counter) bool {
-	for _, other := range all {
-		if other.table == c.table && other.column != c.column {
-			return false
-		}
-	}
-	return true
 }
 
 func isArchiveAfter(d client.Definition) bool { return strings.HasSuffix(d.Name, ".archive_after") }

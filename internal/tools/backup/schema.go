@@ -14,6 +14,7 @@ import (
 	"shoal/internal/tools/backup/legacy"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/version"
 )
 
 // schemaMaker does all that comes before a restore's data.
@@ -29,6 +30,9 @@ type schemaMaker struct {
 	closed    closedTables
 	// counters has the cluster's sequences as of found.
 	counters map[string]counter
+	// canOwe says that the cluster can remember the rules that a table is yet to get.
+	canOwe     bool
+	ruleTables map[string]string
 }
 
 // try starts again from whatever an earlier one has left.
@@ -40,7 +44,11 @@ func (s *schemaMaker) try(ctx context.Context, connection *pgx.Conn) error {
 		if s.counters, err = readCounters(ctx, connection); err != nil {
 			return err
 		}
-		s.found = existing
+		cluster, err := clusterVersion(ctx, connection)
+		if err != nil {
+			return err
+		}
+		s.found, s.canOwe = existing, cluster >= version.V8
 		return s.make(ctx, connection)
 	}
 	if err = s.dropOwnViews(ctx, connection, existing); err == nil {
@@ -68,10 +76,19 @@ func (s *schemaMaker) make(ctx context.Context, connection *pgx.Conn) (err error
 	if err := keepOldFunctions(ctx, connection, s.manifest); err != nil {
 		return err
 	}
+	if s.isPartial {
+		if err := s.keepRetentions(ctx, connection); err != nil {
+			return err
+		}
+	}
 	if s.omitted, err = s.replaceSchema(ctx, connection); err != nil {
 		return err
 	}
 	if err := s.closeTables(ctx, connection, s.manifest.Definitions); err != nil {
+		return err
+	}
+	// A table that is truncated after the restore has stopped must still read its writes rightly. Any that are refused are listed at the end.
+	if _, err := restoreSettings(ctx, connection, slices.DeleteFunc(slices.Clone(s.manifest.Definitions), s.mustWait)); err != nil {
 		return err
 	}
 	// History that was in a bucket may not fit on the disks.
@@ -118,7 +135,7 @@ func (s *schemaMaker) replaceSchema(ctx context.Context, connection *pgx.Conn) (
 
 // statement returns what makes a definition. Its sequences get the names that some definitions have for them, or else free ones.
 func (s *schemaMaker) statement(d client.Definition, sequences []client.Definition) string {
-	return withSequenceNames(d, sequences) + s.closing(d)
+	return withSequenceNames(d, sequences) + s.closing(d) + s.owing(d)
 }
 
 // dropAll drops the tables among some definitions, but for those that are kept, unless there is a view or any data. It calls then in the same transaction.

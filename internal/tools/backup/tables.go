@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -125,7 +124,7 @@ func (s *schemaMaker) replaceTables(ctx context.Context, connection *pgx.Conn, b
 			if !s.closes(d) {
 				continue
 			}
-			if _, err := connection.Exec(ctx, "TRUNCATE "+client.Table(d.Name)); err != nil {
+			if _, err := connection.Exec(ctx, "TRUNCATE "+client.Table(d.Name)+s.owing(d)); err != nil {
 				return err
 			}
 		}
@@ -171,34 +170,4 @@ func isRollup(d client.Definition) bool { return d.Kind == client.Rollup }
 // hasRollup reports whether a definition is that of a roll-up which the manifest makes just so.
 func (m *Manifest) hasRollup(d client.Definition) bool {
 	return isRollup(d) && slices.Contains(m.Definitions, d)
-}
-
-// reviewReplaced ends a restore of some tables. It notes what those have lost, and refreshes the views that still show their former rows.
-func (s *schemaMaker) reviewReplaced(ctx context.Context, connection *pgx.Conn) error {
-	present, err := client.Definitions(ctx, connection)
-	if err != nil {
-		return err
-	}
-	restored := slices.Collect(maps.Keys(s.closed))
-	s.manifest.Dropped = nil
-	for _, d := range s.found {
-		isOption := d.Kind == client.Rule || d.Kind == client.Retention || d.Kind == client.Setting
-		isGone := !slices.Contains(present, d) && !slices.Contains(s.manifest.Definitions, d)
-		if isOption && isGone && slices.ContainsFunc(restored, func(table string) bool { return belongsTo(d, table) }) {
-			s.manifest.Dropped = append(s.manifest.Dropped, d.Statement)
-		}
-	}
-	// Views follow what they read.
-	for _, d := range present {
-		if d.Kind != client.View || len(viewsOf([]client.Definition{d}, restored)) == 0 {
-			continue
-		}
-		if restored = append(restored, d.Name); viewNoun(d) != "VIEW" {
-			// One that fails says so to its readers.
-			if _, err := connection.Exec(ctx, "REFRESH MATERIALIZED VIEW "+client.Table(d.Name)); err != nil && client.Code(err) == "" {
-				return err
-			}
-		}
-	}
-	return nil
 }

@@ -237,8 +237,8 @@ func printNotes(command *cobra.Command, manifest *backup.Manifest, wantsUsers bo
 		command.PrintErrln("the backup comes from nodes of an earlier release, which do not list every stretch that a DELETE has removed; " +
 			"once it is restored, a table that stores late readings may take deleted ones again")
 	}
-	for _, statement := range manifest.Dropped {
-		fmt.Fprintf(out, "the table that was replaced had this, and the backup does not; if you want it, run: %s\n", statement)
+	for _, advice := range manifest.Advice {
+		fmt.Fprintf(out, "%s; to change that, run: %s\n", advice.Reason, advice.Statement)
 	}
 	for _, statement := range manifest.Withheld {
 		fmt.Fprintf(out, "a retention would hide some of those readings, so it is NOT set; when you want it, run: %s\n", statement)

@@ -135,6 +135,8 @@ type Table struct {
 	Rules        Rules         `json:",omitzero"`
 	// Formers has the newest, oldest first. It needs cluster version 8, and is replaced, not changed.
 	Formers []Former `json:",omitempty"`
+	// Owed has the statements of the rules that its restore is yet to make. It needs cluster version 8, and is replaced, not changed.
+	Owed []string `json:",omitempty"`
 	// IsEntries marks the table of an index's entries, which bears the name of the index's table. No stored table has it.
 	IsEntries bool `json:"-"`
 }

@@ -92,7 +92,10 @@ func (c *Catalog) Empty(table *Table) {
 	retention.Freed, retention.PausedAt = NoCutoff, 0
 	delete(c.Retentions, old)
 	c.SetRetention(id, retention)
-	table.ID = id
+	// Even empty, it must take no rows without its rules.
+	if table.ID = id; len(table.Owed) > 0 && slices.Contains(c.Restoring, old) {
+		c.Restoring = append(slices.Clip(c.Restoring), id)
+	}
 	c.EmptyIndexes(table)
 }
 

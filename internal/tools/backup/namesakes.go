@@ -1,0 +1,110 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"shoal/internal/tools/client"
+)
+
+// A restore of some tables takes the place of their namesakes, and must cost the cluster nothing that stood around those.
+
+// Advice is a statement that an operator may want to run after a restore, and why.
+type Advice struct{ Reason, Statement string }
+
+// keepRetentions gives the manifest the retentions of the cluster's namesakes, since the backup's may be shorter.
+// Another cluster's table that has none has never been given one, so there the backup's hold.
+func (s *schemaMaker) keepRetentions(ctx context.Context, connection *pgx.Conn) error {
+	var cluster string
+	if err := connection.QueryRow(ctx, "SELECT cluster_id FROM shoal.cluster").Scan(&cluster); err != nil {
+		return err
+	}
+	m := s.manifest
+	for _, head := range slices.Clone(m.Definitions) {
+		if head.Kind != client.SeriesTable || !hasTable(s.found, head.Name) {
+			continue
+		}
+		family := familiesOf([]string{head.Name}, m.Definitions)
+		isOwn := func(d client.Definition) bool { return d.Kind == client.Retention && slices.Contains(family, d.Name) }
+		isOther := func(d client.Definition) bool { return !isOwn(d) }
+		present, saved := slices.DeleteFunc(slices.Clone(s.found), isOther), slices.DeleteFunc(slices.Clone(m.Definitions), isOther)
+		if slices.Equal(present, saved) || len(present) == 0 && cluster != m.Cluster {
+			continue
+		}
+		m.Definitions = append(slices.DeleteFunc(m.Definitions, isOwn), present...)
+		for _, d := range saved {
+			m.Advice = append(m.Advice, Advice{"the table keeps the retention that it had in the cluster, and the backup has another", d.Statement})
+		}
+	}
+	return nil
+}
+
+// reviewReplaced ends a restore of some tables. It returns what those have lost, and refreshes the views that still show their former rows.
+func (s *schemaMaker) reviewReplaced(ctx context.Context, connection *pgx.Conn) (advice []Advice, _ error) {
+	present, err := client.Definitions(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	restored := slices.Collect(maps.Keys(s.closed))
+	for _, d := range s.found {
+		isOption := d.Kind == client.Rule || d.Kind == client.Retention || d.Kind == client.Setting
+		isGone := !slices.Contains(present, d) && !slices.Contains(s.manifest.Definitions, d)
+		if isOption && isGone && slices.ContainsFunc(restored, func(table string) bool { return belongsTo(d, table) }) {
+			advice = append(advice, Advice{"the table that was replaced had this, and the backup does not", d.Statement})
+		}
+	}
+	stray, err := s.findStrayTokens(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	return append(advice, stray...), refreshViews(ctx, connection, present, restored)
+}
+
+// findStrayTokens returns those whose tag maps have followed a table that was renamed to make room.
+func (s *schemaMaker) findStrayTokens(ctx context.Context, connection *pgx.Conn) (advice []Advice, _ error) {
+	var isMapped bool
+	if err := connection.QueryRow(ctx, "SELECT EXISTS (TABLE shoal.tag_maps)").Scan(&isMapped); err != nil || !isMapped {
+		return nil, err
+	}
+	var exported string
+	if err := connection.QueryRow(ctx, accountsCall).Scan(&exported); err != nil {
+		return nil, err
+	}
+	var now accounts
+	if err := json.Unmarshal([]byte(exported), &now); err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(now.Tokens)) {
+		if tags := now.Tokens[name].Tags; tags != nil && hasTable(s.manifest.Definitions, tags.MappedAs) {
+			arguments := literal(name)
+			for _, template := range tags.Names {
+				arguments += ", " + literal(string(template))
+			}
+			reason := fmt.Sprintf("the token %q still writes to %s, and not to the restored table", name, client.Quote(tags.Table))
+			advice = append(advice, Advice{reason, fmt.Sprintf("SELECT shoal.map_tags(%s, %s)", arguments, literal(tags.MappedAs))})
+		}
+	}
+	return advice, nil
+}
+
+// refreshViews refreshes those among some definitions that read some relations, also through others.
+func refreshViews(ctx context.Context, connection *pgx.Conn, definitions []client.Definition, relations []string) error {
+	// Views follow what they read.
+	for _, d := range definitions {
+		if d.Kind != client.View || len(viewsOf([]client.Definition{d}, relations)) == 0 {
+			continue
+		}
+		if relations = append(relations, d.Name); viewNoun(d) != "VIEW" {
+			// One that fails says so to its readers.
+			if _, err := connection.Exec(ctx, "REFRESH MATERIALIZED VIEW "+client.Table(d.Name)); err != nil && client.Code(err) == "" {
+				return err
+			}
+		}
+	}
+	return nil
+}
