@@ -62,20 +62,22 @@ func (m *Manifest) admitNulls(ctx context.Context, store objects.Store) error {
 // countNulls returns how many each column of a table of rows has.
 func countNulls(ctx context.Context, store objects.Store, parts []Part, table string, columns int) ([]int64, error) {
 	nulls := make([]int64, columns)
-	count := func(row, _ []byte) error {
-		for k, at := 0, 2; at < len(row) && k < columns; k++ {
-			length := int(int32(binary.BigEndian.Uint32(row[at:])))
-			if at += 4 + max(length, 0); length < 0 {
-				nulls[k]++
+	count := func(record []byte) error {
+		return eachRow(record, func(row, _ []byte) error {
+			for k, at := 0, 2; at < len(row) && k < columns; k++ {
+				length := int(int32(binary.BigEndian.Uint32(row[at:])))
+				if at += 4 + max(length, 0); length < 0 {
+					nulls[k]++
+				}
 			}
-		}
-		return nil
+			return nil
+		})
 	}
 	for _, part := range parts {
 		if part.Table != table {
 			continue
 		}
-		if err := part.eachRecord(ctx, store, func(record []byte) error { return eachRow(record, count) }); err != nil {
+		if err := part.eachRecord(ctx, store, count); err != nil {
 			return nil, err
 		}
 	}
