@@ -37,7 +37,7 @@ func (rejection Rejection) Explain() string {
 	case RejectedRepeat:
 		return "repeat: its sender cannot tell whether it has sent this reading before"
 	case RejectedDoubtfulName, RejectedDoubtfulTime, RejectedDoubtfulStatus:
-		return string(rejection.Reason) + ": its sender could read it in more than one way"
+		return string(rejection.Reason) + ": " + cmp.Or(rejection.Why, "its sender could read it in more than one way")
 	case RejectedUnreadable:
 		return "unreadable: this keeps a message that its sender could not read"
 	case RejectedStray:

@@ -75,6 +75,8 @@ const (
 	TaskExport
 	// TaskClassic finds the sensors whose stored statuses are OPC DA's. It needs cluster version 7.
 	TaskClassic Task = 76
+	// TaskDeviceCodes is TaskClassic, and also says what the other statuses of their devices show. It needs version.V8.
+	TaskDeviceCodes Task = 115
 	// TaskSettle compares readings with those that are stored. It needs version.V7.
 	TaskSettle Task = 72
 )

@@ -43,6 +43,9 @@ const (
 	barred
 	// classic is TaskClassic's only verdict: the reading's sensor keeps statuses of OPC DA.
 	classic
+	// besideClassic and takesZero are TaskDeviceCodes's further ones: another sensor of the device keeps such statuses, or its 0 has been good.
+	besideClassic
+	takesZero
 )
 
 // settle sorts the skipped readings, returns the repeats, and appends the others to rejected. A sensor had

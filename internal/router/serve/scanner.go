@@ -272,8 +272,8 @@ func (s *scanner) runTask() (resume keys.Key, err error) {
 	switch asked := s.query; asked.Task {
 	case protocol.TaskQuery:
 		s.result, resume, err = s.server.config.Executor.Execute(&s.task, asked.Fragment, asked.Args, s.views, s.result[:0])
-	case protocol.TaskClassic:
-		s.result, err = readings.FindClassic(asked.Args, s.views, s.result[:0])
+	case protocol.TaskClassic, protocol.TaskDeviceCodes:
+		s.result, err = readings.FindCodes(asked.Task, asked.Args, s.views, s.result[:0])
 	case protocol.TaskSettle, protocol.TaskSettleSealed:
 		s.result, err = readings.Compare(asked.Task, asked.Args, s.views, s.result[:0])
 	case protocol.TaskLocate:

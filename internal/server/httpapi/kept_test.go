@@ -32,7 +32,8 @@ func TestSuccessMeansKept(t *testing.T) {
 		{"strings", "@ state=\"RUN\" T2\n@ state=\"STOP\" T1", 204, "", "state STOP; state RUN"},
 		{"strings", `@ state="IDLE" T0`, 400, "late", "state STOP; state RUN; state IDLE late"},
 		{"tag", "@,quality=Bad temp=-9999 T0\n@,quality=Good temp=60 T1", 204, "", "temp 60; temp.quality Bad; temp.quality Good; temp -9999 bad"},
-		{"da", "@,quality=192 t=20 T0\n@,quality=24 t=-9999 T1\n@,quality=0 u=21 T2", 204, "", "t 20; u 21; t.quality 192; t.quality 24; u.quality 0; t -9999 bad"},
+		{"da", "@,quality=192 t=20 T0\n@,quality=24 t=-9999 T1", 204, "", "t 20; t.quality 192; t.quality 24; t -9999 bad"},
+		{"ua", "@,quality=0 u=21 T2", 204, "", "u 21; u.quality 0"},
 		{"grades", "@,quality=A n=7 T0\n@,quality=B n=7 T0", 400, "2 readings saved, 1 kept in rejected_text_readings", "n 7; n.quality A; n.quality B conflict"},
 		{"grades", "@,quality=C n=7 T0", 400, "of the quality tag", "n 7; n.quality A; n.quality B conflict; n.quality C conflict"},
 		{"grades", "@,quality=Bad n=7 T0", 400, "line 1: conflict", "n 7; n.quality A; n 7 bad; n.quality B conflict; n.quality Bad conflict; n.quality C conflict"},
@@ -94,15 +95,15 @@ func TestZeroIsBadOnceItsSensorHasSentTheGoodCodeOfDA(t *testing.T) {
 		if i == 5 {
 			second--
 		}
-		body := fmt.Sprintf("%[1]s,quality=%[2]s da=%[3]d %[3]d\n%[1]s,quality=0 ua=%[3]d %[3]d\n%[1]s field=%[3]d,quality=%[2]q %[3]d", tags, code, second)
+		body := fmt.Sprintf("%[1]s,quality=%[2]s da=%[3]d %[3]d\n%[1]s2,quality=0 ua=%[3]d %[3]d\n%[1]s field=%[3]d,quality=%[2]q %[3]d", tags, code, second+1)
 		if got := send(t, "POST", cluster.HTTPURL(i%3)+"/write?precision=s", body, "Authorization", "Token "+cluster.Keys.Admin.Token); got.status != 204 {
 			t.Fatal(i, got.body)
 		}
 	}
 	const values = "SELECT sensor, string_agg(value::text, ',' ORDER BY ts) FROM %s GROUP BY 1 ORDER BY 1"
 	reader := cluster.Connect(0)
-	awaitText(t, reader, fmt.Sprintf(values, "readings"), "da 0,1,6,8; field 0,1,6,8; ua 0,1,2,3,4,6,7,8")
-	awaitText(t, reader, fmt.Sprintf(values, "rejected_readings"), "da 2,3,4,7; field 2,3,4,7")
+	awaitText(t, reader, fmt.Sprintf(values, "readings"), "da 1,2,7,9; field 1,2,7,9; ua 1,2,3,4,5,7,8,9")
+	awaitText(t, reader, fmt.Sprintf(values, "rejected_readings"), "da 3,4,5,8; field 3,4,5,8")
 }
 
 func TestARefusedLineIsKeptAndCounted(t *testing.T) {

@@ -61,6 +61,8 @@ names the flag that settles it. It exits with 1 if anything was not saved.`,
 	flags.StringVar(&f.Epoch, "epoch", "", "unix, or windows for 100 ns since 1601: what times that are numbers count from")
 	flags.StringVar(&f.Mixed, "mixed-sensors", "", "split, or text: what to do with a sensor that has both words and numbers")
 	flags.StringVar((*string)(&f.QualityCodes), "quality-codes", "", "da or ua: the OPC standard whose codes the statuses have, in place of the table's quality_codes")
+	flags.StringSliceVar(&f.Statuses.Good, "good-statuses", nil, "statuses of sound readings, such as 1; without --bad-statuses, other codes and unknown words are bad")
+	flags.StringSliceVar(&f.Statuses.Bad, "bad-statuses", nil, "statuses of readings that must not be used, such as 0; without --good-statuses, other codes and unknown words are good")
 	flags.StringVar(&f.BlankRows, "blank-rows", "", "keep, as rows of nulls, or skip: what to do with rows that have no value, in a table that holds no readings")
 	flags.IntVar(&f.HeaderLine, "header-line", 0, "line of the header; all above it is left out")
 	// These two load a file that has rows which are no data; that has no gain to measure. They are off because the readings below a second

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/tools/client"
 	"shoal/internal/tools/vocabulary"
 	"shoal/internal/values/quality"
@@ -36,8 +37,13 @@ type (
 	sensorKind client.Sensor
 	// statusCodes is whether the codes under a plain heading have 192 or 0.
 	statusCodes string
-	// sensorCodes is the same for one sensor of line protocol.
-	sensorCodes client.Sensor
+	// deviceCodes is the same for one device.
+	deviceCodes client.Sensor
+	// unknownStatus is a status under a plain heading that no rule knows, and firstStatus is the first of any kind.
+	unknownStatus string
+	firstStatus   string
+	// otherStatus is one that differs from the first.
+	otherStatus string
 	// pointMeaning is what a point is in the numbers of the files with one delimiter.
 	pointMeaning byte
 	// partitionValue is what the name of a folder says of a column.
@@ -94,6 +100,33 @@ func (d *readingsDecoder) agreeOnCodes(c *statusColumn, cell string) error {
 	return nil
 }
 
+// agreeOnDeviceCodes does the same for a device's statuses, whatever they are headed.
+func (w witness) agreeOnDeviceCodes(device client.Sensor, codes backend.Classic) error {
+	if _, differs := w.differs(deviceCodes(cloned(device)), fmt.Sprint(codes)); differs {
+		return ambiguous("the device %q has codes such as both 192 and 0, which is bad in OPC DA; give --quality-codes da or --quality-codes ua", device[2])
+	}
+	return nil
+}
+
+// agreeOnMeaning fails if the statuses under a heading differ, and one is not known to be good or bad. Systems disagree even on 0 and 1.
+func (w witness) agreeOnMeaning(heading, status string, isKnown bool) error {
+	plain := cmp.Or(vocabulary.Plain(heading), heading)
+	first, differs := w.differs(firstStatus(plain), status)
+	if differs {
+		w.differs(otherStatus(plain), status)
+	}
+	if !isKnown {
+		w.differs(unknownStatus(plain), status)
+	}
+	other, hasOther := w.facts.Load(otherStatus(plain))
+	unknown, hasUnknown := w.facts.Load(unknownStatus(plain))
+	if !hasOther || !hasUnknown {
+		return nil
+	}
+	return ambiguous("the column %[1]q has statuses such as %[2]q and %[3]q, and nothing says whether %[4]q is good or bad; list them with --good-statuses or --bad-statuses, "+
+		"or give --ignore %[1]q if they say nothing against a reading", heading, first.text, other.(answer).text, unknown.(answer).text)
+}
+
 // agreeOnUses fails if the cells of a column have made something else of it in another file with the same headings.
 func (l *layout) agreeOnUses() error {
 	header := strings.Join(slices.Sorted(slices.Values(l.headings)), separator)
@@ -101,7 +134,7 @@ func (l *layout) agreeOnUses() error {
 		use := "no sensor"
 		if slices.Contains(l.values, column) {
 			use = "a sensor"
-		} else if slices.ContainsFunc(l.statuses, func(c statusColumn) bool { return c.column == column && !c.isSensor && !c.isStray }) {
+		} else if slices.ContainsFunc(l.statuses, func(c statusColumn) bool { return c.column == column && c.speaks() }) {
 			use = "a quality"
 		}
 		if heading == "" || slices.Index(l.headings, heading) != column || !slices.ContainsFunc(l.sample, func(r *row) bool { return !isMissing(r.cell(column)) }) {

@@ -11,20 +11,12 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-
-	"shoal/internal/contract/backend"
-	"shoal/internal/server/lineproto"
-	"shoal/internal/tools/client"
-	"shoal/internal/values/catalog"
-	"shoal/internal/values/types"
 )
 
 // blockBytes is how much text one goroutine decodes at a time. The first block is the sample, which shows the dialect.
@@ -95,8 +87,7 @@ type block struct {
 	hasData         bool
 	// leftOut counts the rows and cells that were left out on purpose, by what they are.
 	leftOut map[string]int
-	// zeros has the sensors with a status that is bad only in OPC DA.
-	zeros map[statusSensor]bool
+	zeros   zeroEvidences
 }
 
 // report counts a row or a cell as malformed, or refuses the file if the cause is an ambiguity.
@@ -123,9 +114,9 @@ func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, cut func([]b
 	})
 	decoding, running := errgroup.WithContext(ctx)
 	decoding.SetLimit(most)
-	all, turn := block{leftOut: map[string]int{}, zeros: map[statusSensor]bool{}}, make(chan error, 1)
+	all, turn := block{leftOut: map[string]int{}}, make(chan error, 1)
 	for turn <- nil; running.Err() == nil && scanner.Scan() && scanner.Err() == nil; all.linesBefore += bytes.Count(scanner.Bytes(), []byte("\n")) {
-		b, earlier, done := &block{file: im.file, text: scanner.Bytes(), linesBefore: all.linesBefore, leftOut: map[string]int{}, zeros: map[statusSensor]bool{}}, turn, make(chan error, 1)
+		b, earlier, done := &block{file: im.file, text: scanner.Bytes(), linesBefore: all.linesBefore, leftOut: map[string]int{}, zeros: zeroEvidences{}}, turn, make(chan error, 1)
 		turn = done
 		decoding.Go(func() (err error) {
 			defer func() { done <- err }()
@@ -139,7 +130,9 @@ func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, cut func([]b
 			for what, count := range b.leftOut {
 				all.leftOut[what] += count
 			}
-			maps.Copy(all.zeros, b.zeros)
+			for device, evidence := range b.zeros {
+				im.zeros.add(device, evidence)
+			}
 			all.refusal = cmp.Or(b.refusal, im.hold(b))
 			return all.refusal
 		})
@@ -157,78 +150,5 @@ func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, cut func([]b
 	for _, what := range slices.Sorted(maps.Keys(all.leftOut)) {
 		im.note("left out %d %s", all.leftOut[what], what)
 	}
-	return im.checkStoredCodes(ctx, all.zeros)
-}
-
-// lineProtocolLine matches a line that has a measurement, tags and a field.
-var lineProtocolLine = regexp.MustCompile(`(?m)^\w+,([^=,\s]|\\ )+=(\S|\\ )+ +\S+=`)
-
-func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error {
-	if o := im.Options; len(o.Columns)+len(o.SensorColumns)+len(o.TimeColumns)+len(o.Ignore) > 0 || o.Table != DefaultTable || o.TagPattern != nil {
-		return errors.New("this is line protocol, which names its own tables and has plant, line and device tags; --table, --tag-pattern, --column and the other flags for columns are only for CSV and Parquet")
-	} else if len(o.Constants) > 0 {
-		im.note("line protocol names its own sensors, so --plant, --line, --device, --sensor and --set were not applied")
-	}
-	tables := &catalog.Catalog{Tables: map[string]*catalog.Table{}}
-	for i, definition := range im.definitions {
-		table := &catalog.Table{ID: catalog.TableID(i), Name: definition.Name}
-		switch definition.Kind {
-		case client.SeriesTable:
-			table.Kind, table.QualityCodes = catalog.SeriesTable, cmp.Or(im.Options.QualityCodes, client.QualityCodes(im.definitions, table.Name))
-		case client.TextTable:
-			table.Kind, table.Columns = catalog.SeriesTable, []catalog.Column{catalog.ValueColumn: {Type: types.Text}}
-			tables.Tables[strings.TrimPrefix(table.Name, catalog.TextPrefix)].Text = table.ID
-		case client.Setting, client.Retention, client.Sequence:
-			continue
-		}
-		tables.Tables[table.Name] = table
-	}
-	now := time.Now().UnixMicro()
-	return im.loadBlocks(ctx, text, lineproto.WholeEntries, mostBlocks, func(b *block) {
-		if endsInHalfATime(b.text) {
-			b.report(b.linesBefore+bytes.Count(b.text, []byte("\n"))+1, ambiguous("the file seems to be cut off in this line's time, which is shorter than the one before; if it is whole, end the line"))
-			return
-		}
-		batch := new(lineproto.Decoder).Decode(b.text, lineproto.Rules{Tables: tables, Precision: im.Options.Precision, Now: now})
-		for _, bad := range slices.Concat(batch.FirstMalformed, batch.FirstDeferred) {
-			b.report(b.linesBefore+bad.Line, errors.New(bad.Reason))
-		}
-		b.Malformed = int64(batch.Malformed + len(batch.Deferred))
-		tagged := map[int32]bool{}
-		for _, from := range batch.Readings {
-			if from.IsStatus() {
-				tagged[from.Line] = true
-			}
-		}
-		for _, from := range batch.Readings {
-			if batch.Untimed > 0 && from.Time == now {
-				b.report(b.linesBefore+int(from.Line), ambiguous("the line has no time, and that of the import is not its reading's; add one, or post live readings to /write"))
-				return
-			}
-			plant, line, device := from.Device.Names()
-			to := reading{table: im.definitions[from.Table].Name, sensor: client.Sensor{plant, line, device, from.Sensor}, when: moment{at: from.Time}, number: from.Value, hasStatus: tagged[from.Line]}
-			if from.Detail != nil {
-				to.Detail = *from.Detail
-			}
-			if from.Detail != nil && from.Detail.Classic != backend.NotClassic {
-				if _, differs := im.witness().differs(sensorCodes(cloned(to.sensor)), fmt.Sprint(from.Detail.Classic)); differs {
-					b.report(b.linesBefore+int(from.Line), ambiguous("%q has codes such as both 192 and 0, which is bad in OPC DA; give --quality-codes da or --quality-codes ua", from.Sensor))
-					return
-				}
-			}
-			if to.Classic == backend.ClassicBad {
-				b.noteZero(&to)
-			}
-			b.addReading(&to)
-		}
-	})
-}
-
-// lastTwoTimes matches the last two lines of a text, if it has no line end.
-var lastTwoTimes = regexp.MustCompile(` (\d+)\r?\n[^\n]* (\d+)$`)
-
-func endsInHalfATime(text []byte) bool {
-	const longestTime = len(" 1710324000000000000\r")
-	m := lastTwoTimes.FindSubmatch(text[max(bytes.LastIndexByte(text, '\n')-longestTime, 0):])
-	return m != nil && len(m[2]) < len(m[1]) && len(m[1]) >= len("1710324000")
+	return nil
 }

@@ -15,3 +15,10 @@ func (im *Importer) Held() (bytes int) {
 
 // UseDisk sets where the importer keeps its temporary files.
 func (im *Importer) UseDisk(disk vfs.FS) { im.disk = disk }
+
+// Afresh returns an importer with nothing loaded, which knows what this one does of the cluster.
+func (im *Importer) Afresh() *Importer {
+	fresh := newImporter(im.target, im.Options)
+	fresh.definitions = im.definitions
+	return fresh
+}

@@ -38,6 +38,7 @@ type Options struct {
 	// Constants gives values to columns that the file lacks. Columns maps a table's column to the file's heading for it.
 	Constants, Columns                                         map[string]string
 	SensorColumns, TimeColumns, Ignore                         []string
+	Statuses                                                   quality.Declared
 	DateOrder, RepeatedHour, Epoch, Mixed, BlankRows           string
 	SkipBadRows, SingleHeader, Offsets, OverrideZone, Backfill bool
 	HeaderLine, Streams                                        int
@@ -85,6 +86,7 @@ type Importer struct {
 	files, rows int
 	// facts holds what the files have shown, and each must agree with.
 	facts sync.Map
+	zeros zeroEvidences
 	// What is loaded waits in series. Past heldBytes, they move it to the spool, which is a temporary file with no name.
 	series           map[string]*series
 	bytes, heldBytes int
@@ -98,12 +100,16 @@ type Importer struct {
 
 // New connects to a cluster. The importer must be closed.
 func New(ctx context.Context, target client.Target, options Options) (*Importer, error) {
-	im := &Importer{target: target, Options: options, series: map[string]*series{}, heldBytes: 128 << 20,
-		disk: vfs.Default, report: Report{RejectedIn: map[string]int{}}}
+	im := newImporter(target, options)
 	return im, target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
 		im.definitions, err = client.Definitions(ctx, connection)
 		return err
 	})
+}
+
+func newImporter(target client.Target, options Options) *Importer {
+	return &Importer{target: target, Options: options, series: map[string]*series{}, zeros: zeroEvidences{}, heldBytes: 128 << 20,
+		disk: vfs.Default, report: Report{RejectedIn: map[string]int{}}}
 }
 
 // Close frees the temporary file, and returns what became of the input. That is true even after an error.

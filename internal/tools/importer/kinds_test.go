@@ -71,7 +71,8 @@ func TestFactoryTalksLettersAreBadAndGradesAreNot(t *testing.T) {
 		reading{fmt.Sprintf(long, "Status", "S", "S"), "!--column quality", nil},
 		reading{fmt.Sprintf(long, "Status", "S", "D"), "v=bad; v=bad", asQuality},
 		reading{fmt.Sprintf(long, "Status", "R", "E"), "!--column quality", nil},
-		reading{fmt.Sprintf(long, "Quality", "A", "E"), "v=1; v=2", nil},
+		reading{fmt.Sprintf(long, "Quality", "A", "E"), "!--good-statuses", nil},
+		reading{fmt.Sprintf(long, "Quality", "A", "E"), "v=1; v=2", declared("A,E", "")},
 		reading{"time,v,Status\n1710324000,1,\n1710324001,2,E\n", "!--column quality", nil},
 		reading{"time,a,Sts_00,b,Sts_01\n1710324000,1,,2,\n1710324001,3,E,4,\n", "a=1; a=bad; b=2; b=4", nil})
 }
@@ -84,17 +85,21 @@ func TestATimeOfLoadingUnderAnyHeadingDoesNotReplaceTheDate(t *testing.T) {
 		reading{"date,v,timestamp\n2024-03-13,1,2024-03-13 09:30\n2024-03-13,2,2024-03-13 09:31\n", "v 13 09:30=1; v 13 09:31=2", nil})
 }
 
-func TestLineProtocolWithBothGoodCodesOfOneSensorNeedsAFlag(t *testing.T) {
+func TestLineProtocolWithBothGoodCodesOfOneDeviceNeedsAFlag(t *testing.T) {
 	const line = "readings,plant=p,line=l,device=0,quality=%d %s=1 171032400%d000000000\n"
-	expect(t, "", reading{fmt.Sprintf(line, 192, "a", 0) + fmt.Sprintf(line, 0, "b", 1), "a=1; b=1", nil},
+	expect(t, "", reading{fmt.Sprintf(line, 192, "a", 0) + fmt.Sprintf(line, 0, "b", 1), "!--quality-codes", nil},
+		reading{fmt.Sprintf(line, 192, "a", 0) + strings.Replace(fmt.Sprintf(line, 0, "b", 1), "device=0", "device=1", 1), "b=1", nil},
 		reading{fmt.Sprintf(line, 192, "a", 0) + fmt.Sprintf(line, 0, "a", 1), "!--quality-codes", nil})
 }
 
-func TestZeroNeedsAFlagIfItsSensorHasHadTheGoodCodeOfDAInAnEarlierImport(t *testing.T) {
+func TestZeroNeedsAFlagIfItsDeviceHasHadTheGoodCodeOfDAInAnEarlierImport(t *testing.T) {
 	cluster := start(t)
-	for i, step := range []struct{ sensor, code, refusal string }{{"a", "192", "<nil>"}, {"b", "0", "<nil>"}, {"b", "0", "<nil>"}, {"a", "0", "--quality-codes"}, {"a", "24", "<nil>"}, {"a", "0", "--quality-codes"}} {
-		file := fmt.Sprintf("time,tag,value,quality\n171032400%d,%s,1,%s\n", i, step.sensor, step.code)
-		if _, err := load(t, cluster, file, forDevice("d")); !strings.Contains(fmt.Sprint(err), step.refusal) {
+	for i, step := range []struct{ device, row, refusal string }{
+		{"d", "a,1,192", "<nil>"}, {"d", "b,1,0", "--quality-codes"}, {"d", "a,1,0", "--quality-codes"}, {"d", "a,1,24", "<nil>"}, {"d", "a,1,0", "--quality-codes"},
+		{"e", "b,0,0", "dead sensor"}, {"e", "b,1,0", "<nil>"}, {"e", "c,0,0", "<nil>"},
+	} {
+		file := fmt.Sprintf("time,tag,value,quality\n171032400%d,%s\n", i, step.row)
+		if _, err := load(t, cluster, file, forDevice(step.device)); !strings.Contains(fmt.Sprint(err), step.refusal) {
 			t.Errorf("%q gave %v", file, err)
 		}
 	}

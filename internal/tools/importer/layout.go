@@ -67,6 +67,7 @@ func newLayout(s *sheet, allText bool) (*layout, error) {
 			return nil, fmt.Errorf("the file has no %[1]s column; give one %[1]s for all of it with --%[1]s, or name the column with --column %[1]s=Heading", name)
 		}
 	}
+	s.identityOf = l.identity
 	return l, cmp.Or(l.findValues(chosen, allText), l.checkDailyRows(), l.checkTurns())
 }
 

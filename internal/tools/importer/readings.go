@@ -33,10 +33,9 @@ type readingsDecoder struct {
 	textTable             string
 	// shared is one for all blocks. It holds the text that each sensor has in each steady column, by their cellKey, and the names in each tag.
 	shared *sync.Map
-	// isBad holds the statuses of the block so far, in the place of a plant.
-	isBad map[cellKey]bool
-	// areZeros says which of them are bad only in OPC DA.
-	areZeros map[string]bool
+	// judged holds the statuses of the block so far, and codesOf the last code of each device that depends on its system.
+	judged  map[statusCell]judgement
+	codesOf map[client.Sensor]backend.Classic
 	// isText holds what the block has said of each sensor so far.
 	isText map[client.Sensor]bool
 }
@@ -66,7 +65,7 @@ func (im *Importer) loadReadings(ctx context.Context, s *sheet, text io.Reader) 
 	}
 	err = im.loadBlocks(ctx, text, s.wholeRows, mostBlocks, func(b *block) {
 		own := d
-		own.isBad, own.areZeros, own.isText = map[cellKey]bool{}, map[string]bool{}, map[client.Sensor]bool{}
+		own.judged, own.codesOf, own.isText = map[statusCell]judgement{}, map[client.Sensor]backend.Classic{}, map[client.Sensor]bool{}
 		s.readRows(b, func(r *row) error { return own.takeRow(b, r) })
 	})
 	return cmp.Or(err, s.checkTitles(d.isReading))
@@ -195,22 +194,8 @@ func errUnsteady(heading, earlier, text string) error {
 }
 
 // takeCell adds the reading in a column, and beside it the statuses that speak of it.
-func (d *readingsDecoder) takeCell(b *block, r *row, column int, to *reading) (err error) {
-	var status string
-	for _, c := range d.statuses {
-		if key := (cellKey{c.column, client.Sensor{c.status(r)}}); key.Sensor[0] != "" && (c.owner == column || c.owner < 0) {
-			if _, known := d.isBad[key]; !known && err == nil {
-				d.isBad[key], err = c.judge(d.headings[c.column], key.Sensor[0], d.codes)
-				err = cmp.Or(err, d.agreeOnCodes(&c, key.Sensor[0]))
-			}
-			if d.isBad[key] {
-				to.Reject = backend.RejectedBad
-			}
-			if !c.isSensor && !c.isStray {
-				status = strings.TrimPrefix(status+", "+key.Sensor[0], ", ")
-			}
-		}
-	}
+func (d *readingsDecoder) takeCell(b *block, r *row, column int, to *reading) error {
+	status, classic, err := d.readStatuses(r, column, to)
 	present, valueErr := d.readValue(b, r, column, to)
 	if d.TagPattern != nil {
 		names, fits := d.shared.Load(to.sensor)
@@ -226,22 +211,14 @@ func (d *readingsDecoder) takeCell(b *block, r *row, column int, to *reading) (e
 	if err = cmp.Or(err, valueErr); err == nil && present {
 		err = cmp.Or(d.agreeOnKind(to), d.add(b, to))
 	}
+	if classic != backend.NotClassic && err == nil && present {
+		err = d.noteCodes(b, classic, status, to)
+	}
 	if status != "" && (present || to.Reject != "") {
 		to.sensor[sensorColumn], to.Detail = quality.Sensor(to.sensor[sensorColumn]), backend.Detail{Status: true, IsText: true, Text: status}
-		if err = cmp.Or(err, d.add(b, to)); err == nil && d.codes == quality.Unstated && status[0] <= '9' && d.isZero(status) {
-			b.noteZero(to)
-		}
+		err = cmp.Or(err, d.add(b, to))
 	}
 	return err
-}
-
-func (d *readingsDecoder) isZero(status string) bool {
-	isZero, isKnown := d.areZeros[status]
-	if !isKnown {
-		isZero = quality.IsClassicBad(status)
-		d.areZeros[status] = isZero
-	}
-	return isZero
 }
 
 // isExportedFloat reports whether a cell is a NaN or an infinity that stands for itself, and not for a gap or a word.

@@ -25,8 +25,11 @@ const sendBytes, rowsPerStatement, bytesPerStatement, mostRefusedRows = 16 << 20
 const mostRefusals = 3
 
 // Save sends all that was loaded, each sensor's readings oldest first, and tells progress how many more have gone.
-// It sends nothing if a time in a repeated hour is ambiguous.
+// It sends nothing if a time in a repeated hour is ambiguous, or the status 0 is.
 func (im *Importer) Save(ctx context.Context, progress func(readings int)) error {
+	if err := im.checkStoredCodes(ctx); err != nil {
+		return err
+	}
 	im.settleGaps()
 	// The cluster saves sensors fastest in its own order. Each connection takes a stretch, and so keeps other ranges busy.
 	keys := slices.Sorted(maps.Keys(im.series))

@@ -43,6 +43,8 @@ type sheet struct {
 	takesNulls bool
 	// kinds is set only for Parquet.
 	kinds []parquetcsv.Column
+	// identityOf is set in a sheet of readings, and returns the names that a row gives.
+	identityOf func(*row) client.Sensor
 }
 
 // tableColumns asks only once, as a login takes longer than a small file.
@@ -221,14 +223,18 @@ func (s *sheet) isOtherHeader(r *row) bool {
 func (s *sheet) readRows(b *block, take func(*row) error) {
 	for r := range splitRows(string(b.text), s.delimiter, b.linesBefore) {
 		err := r.err
+		var cut error
+		if r.end == len(b.text) {
+			cut = s.checkEnd(r, b)
+		}
 		switch {
 		case b.refusal != nil:
 			return
 		case r.line <= s.header.line || r.line <= s.headEnd && err == nil || len(r.cells) == 0 && s.time >= 0:
 			continue
 		case err != nil:
-		case r.end == len(b.text) && s.isCutOff(r, b.text):
-			b.report(r.line, errCutOff)
+		case cut != nil:
+			b.report(r.line, cut)
 			continue
 		case len(r.cells) == 0 && !s.keepsBlank(b, r):
 			continue
@@ -245,14 +251,6 @@ func (s *sheet) readRows(b *block, take func(*row) error) {
 			b.refusal, b.hasData = cmp.Or(b.refusal, b.footer), true
 		}
 	}
-}
-
-var errCutOff = errors.New("the file seems to be cut off in this row, which has no line end and fewer cells than the others, so it is left out; if it is whole, end its line")
-
-// isCutOff takes the last row of some text. Its last cell may be half a number, and those that it lacks may have made it bad or named its sensor.
-func (s *sheet) isCutOff(r *row, text []byte) bool {
-	isAsShort := func(other *row) bool { return other.line != r.line && len(other.written) == len(r.written) }
-	return text[len(text)-1] != '\n' && !r.endsInCR && len(r.cells) > 0 && len(r.written) < len(s.headings) && !slices.ContainsFunc(s.sample, isAsShort)
 }
 
 func (s *sheet) leaveOut(b *block, r *row, cause error) {

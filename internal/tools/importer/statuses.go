@@ -91,7 +91,7 @@ func (l *layout) findStatuses(areOpen bool) error {
 			hasBadCode := slices.ContainsFunc(cells, func(cell string) bool { return isDigits(cell) && quality.Unstated.IsBad(cell) })
 			c.hasStates = slices.ContainsFunc(cells, func(cell string) bool { return !quality.Known(cell) || strings.EqualFold(cell, "false") })
 			isPlain := headed.MayBeState && (c.letters != troubles || c.owner < 0 || !slices.ContainsFunc(cells, quality.IsTroubleLetter))
-			c.mayBeOther = (areOpen || isPlain) && l.QualityCodes == quality.Unstated && !slices.ContainsFunc(cells, quality.IsSurelyStatus)
+			c.mayBeOther = (areOpen || isPlain) && l.QualityCodes == quality.Unstated && l.Statuses.IsEmpty() && !slices.ContainsFunc(cells, quality.IsSurelyStatus)
 			c.isSensor = areOpen && c.mayBeOther && (slices.ContainsFunc(cells, quality.IsMeasurement) && !l.mostly(column, quality.IsClassicGood) || isPlain && !c.hasClassicGood && len(cells) > 0 && (c.owner < 0 || !hasBadCode))
 		}
 		if l.statuses = append(l.statuses, c); !c.isSensor {
@@ -139,6 +139,11 @@ func errCodes(heading, cell string) error {
 	return ambiguous("the column %q has %s, and its codes may be OPC DA's, in which 0 to 63 are bad; give --quality-codes da or --quality-codes ua, or name the sensors with --sensor-columns", heading, cell)
 }
 
+func errStray(heading, cell string) error {
+	return ambiguous("the column %[1]q has the bad quality %[2]s, and its heading does not show of which sensor; head it with that sensor's whole heading and Quality, "+
+		"or import that sensor with --sensor-columns and --column quality=%[1]q; if it is no quality, list it among --sensor-columns or give --ignore %[1]q", heading, cell)
+}
+
 func errState(heading, cell string) error {
 	return ambiguous("the column %[1]q has %[2]s, which may be a machine's state or a bad quality; give --column quality=%[1]q, or leave it out with --ignore", heading, cell)
 }
@@ -149,8 +154,7 @@ func (c *statusColumn) judge(heading, cell string, codes quality.Codes) (bad boo
 	switch {
 	case c.isStray:
 		if isTrouble || codes.IsBad(cell) && (quality.IsSurelyStatus(cell) || !c.isSensor && (!c.mayBeOther || c.hasClassicGood)) {
-			return false, ambiguous("the column %[1]q has the bad quality %[2]s, and its heading does not show of which sensor; head it with that sensor's whole heading and Quality, "+
-				"or import that sensor with --sensor-columns and --column quality=%[1]q; if it is no quality, list it among --sensor-columns or give --ignore %[1]q", heading, cell)
+			return false, errStray(heading, cell)
 		}
 		return false, nil
 	case c.isSensor && (quality.IsSurelyStatus(cell) || c.hasClassicBad && quality.IsClassicGood(cell)), !c.isSensor && c.mayBeOther && isFraction(cell) && quality.IsMeasurement(cell):

@@ -57,3 +57,17 @@ func ShowsClassic(status string) (isClassic, isShown bool) {
 	_, isCode := Code(status)
 	return false, IsClassicBad(status) || !isCode && !Unstated.IsBad(status)
 }
+
+// IsZero reports whether a status is the bare code 0, which is good in OPC UA, and bad in OPC DA and on many panels.
+func IsZero(status string) bool {
+	if status == "0" {
+		return true
+	}
+	code, isCode := Code(status)
+	return isCode && code == 0 && !isSaidInWords(status)
+}
+
+// ShowsZeroIsGood reports whether a stored status shows that its device has no other code for a sound reading.
+func ShowsZeroIsGood(status string) bool {
+	return IsZero(status) || isSaidInWords(status) && !Unstated.IsBad(status)
+}

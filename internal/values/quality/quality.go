@@ -35,6 +35,12 @@ const Suffix = ".quality"
 // Sensor returns the name of the text sensor that keeps a sensor's statuses.
 func Sensor(name string) string { return name + Suffix }
 
+// MayKeepStatuses reports whether a text sensor has the name of a quality tag's, or of a field that is the status of its line.
+func MayKeepStatuses(sensor string) bool {
+	withoutTags, _, _ := strings.Cut(sensor, ",")
+	return strings.HasSuffix(sensor, Suffix) || strings.HasSuffix(strings.ToLower("."+withoutTags), Suffix)
+}
+
 // Code returns the code in a status, with or without a label, as in "192", "0xC0" and "Good (192)".
 func Code(status string) (code int64, ok bool) {
 	number, _ := SplitLabel(strings.TrimSpace(status))

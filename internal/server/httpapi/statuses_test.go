@@ -1,0 +1,61 @@
+package httpapi_test
+
+import (
+	"strings"
+	"testing"
+
+	"shoal/internal/server/node/nodetest"
+)
+
+// statusStep is a post, in which @ stands for the tags of a device and times are in seconds.
+type statusStep struct {
+	device, body string
+	status       int
+	// want has the device's values with their statuses, and then its rejected values with their reasons.
+	want string
+}
+
+func postSteps(t *testing.T, cluster *nodetest.Cluster, steps ...statusStep) {
+	t.Helper()
+	reader := cluster.Connect(0)
+	for _, step := range steps {
+		body := strings.ReplaceAll(step.body, "@", "readings,plant=p,line=l,device="+step.device)
+		if got := send(t, "POST", cluster.HTTPURL(0)+"/write?precision=s", body, "Authorization", "Token "+cluster.Keys.Admin.Token); got.status != step.status {
+			t.Errorf("%s: %q got %d %s", step.device, step.body, got.status, got.body)
+		}
+		kept := queryText(t, reader, `SELECT concat_ws(' ', sensor, value, word) FROM (
+			SELECT 1, r.device, r.sensor, r.ts, r.value, q.value FROM readings r
+			LEFT JOIN text_readings q ON (q.plant, q.line, q.device, q.sensor, q.ts) = (r.plant, r.line, r.device, r.sensor || '.quality', r.ts)
+			UNION ALL SELECT 2, device, sensor, ts, value, reason FROM rejected_readings
+			) t (n, device, sensor, ts, value, word) WHERE device = '`+step.device+`' ORDER BY n, ts, sensor, value`)
+		if kept != step.want {
+			t.Errorf("%s: %q left %q, want %q", step.device, step.body, kept, step.want)
+		}
+	}
+}
+
+func TestAZeroIsInDoubtUnlessItsDeviceShowsItToBeGood(t *testing.T) {
+	postSteps(t, nodetest.Start(t, 1), []statusStep{
+		{"together", "@,quality=192 a=3 1\n@,quality=0 b=-9 1", 400, "a 3 192; b -9 doubtful status"},
+		{"together", "@,quality=0 b=-8 2", 400, "a 3 192; b -9 doubtful status; b -8 doubtful status"},
+		{"together", "@,quality=192 b=80 3\n@,quality=0 b=-7 4", 204, "a 3 192; b 80 192; b -9 doubtful status; b -8 doubtful status; b -7 bad"},
+		{"later", "@,quality=0 b=5 1", 204, "b 5 0"},
+		{"later", "@,quality=192 a=3 2", 204, "b 5 0; a 3 192"},
+		{"later", "@,quality=0 b=5 3", 400, "b 5 0; a 3 192; b 5 doubtful status"},
+		{"field", `@,sensor=a value=3,quality="192" 1`, 204, "a 3 192"},
+		{"field", `@,sensor=b value=4,quality="0" 2`, 400, "a 3 192; b 4 doubtful status"},
+		{"dead", "@,quality=0 a=0 1", 400, "a 0 doubtful status"},
+		{"dead", "@,quality=192 a=80 2", 204, "a 80 192; a 0 doubtful status"},
+		{"ua", "@,quality=0 a=0,b=2 1", 204, "a 0 0; b 2 0"},
+		{"ua", "@,quality=0 c=0 2", 204, "a 0 0; b 2 0; c 0 0"},
+		{"panel", "@,quality=1 a=180 1", 204, "a 180 1"},
+		{"panel", "@,quality=0 a=0 2", 400, "a 180 1; a 0 doubtful status"},
+	}...)
+}
+
+func TestAClusterThatIsNotFinalizedJudgesAZeroByItsOwnSensorAndItsPost(t *testing.T) {
+	postSteps(t, nodetest.Start(t, 1, nodetest.Unfinalized), []statusStep{
+		{"d", "@,quality=192 a=3 1\n@,quality=0 b=-9 1", 400, "a 3 192; b -9 doubtful status"},
+		{"d", "@,quality=0 a=-8 2", 204, "a 3 192; b -9 doubtful status; a -8 bad"},
+	}...)
+}

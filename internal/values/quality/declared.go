@@ -1,0 +1,58 @@
+package quality
+
+import (
+	"slices"
+	"strings"
+)
+
+// Declared lists the statuses whose meaning a user has stated.
+type Declared struct{ Good, Bad []string }
+
+// IsEmpty reports whether nothing has been stated.
+func (d Declared) IsEmpty() bool { return len(d.Good)+len(d.Bad) == 0 }
+
+// Judge reports whether a status is bad, if the lists settle that. A lone list settles every status that is not said in words.
+func (d Declared) Judge(status string) (isBad, isSettled bool) {
+	isSame := func(listed string) bool {
+		code, isCode := ParseCode(status)
+		listedCode, isListedCode := ParseCode(listed)
+		return strings.EqualFold(status, listed) || isCode && isListedCode && code == listedCode
+	}
+	switch {
+	case slices.ContainsFunc(d.Bad, isSame):
+		return true, true
+	case slices.ContainsFunc(d.Good, isSame):
+		return false, true
+	case (len(d.Good) == 0) == (len(d.Bad) == 0) || isSaidInWords(status):
+		return false, false
+	}
+	return len(d.Good) > 0, true
+}
+
+// Understands reports whether IsBad knows a status, and does not merely let it pass.
+func (c Codes) Understands(status string) bool {
+	const uncertain, classicBits, firstSevere = 0x40, 0xFFFF, 1 << 30
+	code, isCode := Code(status)
+	switch {
+	case isSaidInWords(status) || c.IsBad(status):
+		return true
+	case !isCode:
+		return false
+	}
+	isClassicUncertain := code&classicBits >= uncertain && code&classicBits < uncertain+28
+	// OPC UA's other codes have their lower half clear, but for flags that a sure severity outweighs.
+	return c != Unstated || code&classicBits == 0 || code >= firstSevere || IsClassicGood(status) || isClassicUncertain
+}
+
+// isSaidInWords reports whether a status, or the label of its code, says that it is good, uncertain or bad.
+func isSaidInWords(status string) bool {
+	status = strings.TrimSpace(status)
+	if _, isCode := ParseCode(status); isCode {
+		return false
+	}
+	code, label := SplitLabel(status)
+	if label == "" {
+		label = code
+	}
+	return strings.EqualFold(label, "true") || goodStart.MatchString(label) || Unstated.IsBad(label)
+}
