@@ -17,7 +17,7 @@ import (
 // Backup implements system.Session.
 func (x *execution) Backup() backup.Source {
 	c := x.config()
-	source := backup.Source{Cluster: c.Cluster, Exporter: c.Exporter, Writer: c.Writer, Schema: c.Schema, Reader: c.Reader}
+	source := backup.Source{Cluster: c.Cluster, Exporter: c.Exporter, Writer: c.Writer, Schema: c.Schema, Reader: c.Reader, Payer: &x.session.entry.Memory}
 	if x.session.settings.current.Isolation == settings.RepeatableRead {
 		source.Kept = x.snapshot
 	}

@@ -128,6 +128,7 @@ func (x *execution) callFeed(p *feedPlan) (*feedCall, error) {
 	}
 	call := &feedCall{feedPlan: p, Feed: feed.Of(x.snapshot.Catalog, p.table, plants), fromPresent: args[bind.FeedAfter].IsNull()}
 	call.IsShare = !args[bind.FeedPlant].IsNull()
+	call.Payer = &x.session.entry.Memory
 	if call.follows = !args[bind.FeedFollow].IsNull() && args[bind.FeedFollow].Bool(); call.follows {
 		call.patience = followWait
 	}

@@ -59,7 +59,7 @@ func (b *batch) ChangesFrom(table catalog.TableID, after topology.Stamp, first s
 		return nil
 	}
 	r := logReader{view: v, prefix: slices.Clip(keyspace.RowPrefix(b.group.Shelf, keyspace.LogTable(table))), after: after, visit: visit}
-	r.firstDevice, r.firstKey = first.Device, changelog.Key(first.Stamp, first.Key)
+	r.firstDevice, r.firstStamp, r.firstKey = first.Device, first.Stamp, changelog.Key(first.Stamp, first.Key)
 	r.overlay = v.contents.rows.Overlay()
 	var err error
 	if r.disk, err = v.newIterator(nil); err != nil {
@@ -93,8 +93,9 @@ type logReader struct {
 	prefix  []byte
 	after   topology.Stamp
 	visit   func(scan.Change) bool
-	// The entries of firstDevice start at firstKey.
+	// The entries of firstDevice start at firstKey, and those of earlier devices after firstStamp.
 	firstDevice keys.Key
+	firstStamp  topology.Stamp
 	firstKey    string
 
 	survey changelog.Survey
@@ -133,6 +134,9 @@ func (r *logReader) step(id keyspace.RowID, chain []byte) (seek []byte, _ error)
 	case stamp != changelog.Pending && id.Device == r.firstDevice && id.Key < r.firstKey:
 		r.partial = true
 		return append(append(r.prefix, id.Device...), r.firstKey...), nil
+	case stamp != changelog.Pending && id.Device < r.firstDevice && r.after < stamp && stamp <= r.firstStamp:
+		r.partial = true
+		return append(append(r.prefix, id.Device...), changelog.Key(r.firstStamp+1, "")...), nil
 	case stamp != changelog.Pending && stamp <= r.after:
 		return append(append(r.prefix, id.Device...), changelog.Key(r.after+1, "")...), nil
 	}

@@ -12,7 +12,8 @@ type ChangeBatch interface {
 	// Changes visits those stamped above after, in no order, and a few of them twice. If visit returns false, it wants no
 	// later change of that device, but may still get some. A Change is valid only during its visit.
 	Changes(table catalog.TableID, after topology.Stamp, visit func(Change) bool) error
-	// ChangesFrom is Changes for a reader that wants none of one device's before a stamp and a key, which first has. It may still get some.
+	// ChangesFrom is Changes for a reader that wants none of one device's before a stamp and a key, which first has,
+	// and none of earlier devices up to that stamp. It may still get some.
 	ChangesFrom(table catalog.TableID, after topology.Stamp, first Change, visit func(Change) bool) error
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/sequence"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -25,6 +26,8 @@ type Source struct {
 	Writer backend.Writer
 	Schema backend.Schema
 	Reader backend.Reader
+	// Payer may be nil.
+	Payer *memory.Owner
 	// Kept is the snapshot that the transaction keeps. It has no Stamp if there is none.
 	Kept backend.Snapshot
 }

@@ -81,6 +81,7 @@ func (s Source) Log(ctx context.Context, name, position string) ([]byte, error) 
 		return nil, sqlstate.Errorf(pgerrcode.UndefinedTable, "no table that keeps its changes for a backup is named %q", name)
 	}
 	f := feed.Of(snapshot.Catalog, table, nil)
+	f.Payer = s.Payer
 	page, isGood, err := f.Resume(ctx, s.Reader, snapshot, position)
 	if err != nil || !isGood {
 		return nil, err

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/changelog"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// entriesPerCommit keeps a deletion to one command.
-	entriesPerCommit = 512
+	// entriesPerCommit keeps a deletion to one command, and bytesPerCommit to what a full disk can lend.
+	entriesPerCommit, bytesPerCommit = 512, 1 << 20
 	// A log is looked through again after recheckAfter, for what a commit that was under way has added behind.
 	recheckAfter = 10 * time.Minute
 )
@@ -89,7 +89,8 @@ func (e *Expirer) Free(ctx context.Context, logs []Log) (err error) {
 }
 
 func (e *Expirer) free(ctx context.Context, log Log, p *progress) error {
-	for {
+	// A round may end within a stamp, so a commit of any size is freed in pieces.
+	for from := (place{stamp: p.through + 1}); ; {
 		snapshot, err := e.Reader.Snapshot(ctx)
 		if err != nil {
 			return err
@@ -104,29 +105,49 @@ func (e *Expirer) free(ctx context.Context, log Log, p *progress) error {
 		case !table.Feed.IsOn():
 			freed = snapshot.Stamp
 		}
-		page, err := readLog(ctx, e.Reader, snapshot, log.Table, []keys.Span{log.Span}, Position{Stamp: p.through, ReadAt: freed}, freed, pageBytes)
-		if err != nil {
-			return err
-		}
-		// Only its entry tells that a change was uncertain, so that stays for as long as a position may have missed it.
-		for _, d := range page.doubts {
-			if table.Feed.IsOn() {
-				freed = min(freed, d.first-1)
-			}
-		}
-		page.Changes, page.End.Stamp = page.Changes[:page.countUpTo(freed)], min(page.End.Stamp, freed)
-		deletions := make([]backend.Mutation, len(page.Changes))
-		for i, c := range page.Changes {
-			deletions[i] = backend.Mutation{Table: keyspace.LogTable(log.Table), Device: c.Device, RowKey: changelog.Key(c.Stamp, c.Key), Old: []types.Value{}, Seen: snapshot.Stamp}
-		}
-		for some := range slices.Chunk(deletions, entriesPerCommit) {
-			if _, err := e.Writer.Save(ctx, some, backend.Author{}); err != nil {
+		if from.stamp <= freed {
+			found := excerpt{table: log.Table, from: from, end: place{stamp: freed + 1}, room: pageBytes, readAt: freed}
+			read := backend.Read{Snapshot: snapshot, Spans: []keys.Span{log.Span}, Fragment: fragment, Args: found.appendRequest(nil, pageBytes)}
+			if _, err := e.Reader.Read(ctx, &read, found.merge); err != nil {
 				return err
 			}
+			// Only its entry tells that a change was uncertain, so that stays for as long as a position may have missed it.
+			for _, d := range found.doubts {
+				if table.Feed.IsOn() {
+					freed = min(freed, d.first-1)
+				}
+			}
+			if found.end.stamp > freed {
+				found.end = place{stamp: max(freed+1, from.stamp)}
+			}
+			found.trim()
+			if err := e.delete(ctx, log.Table, found.changes, snapshot.Stamp); err != nil {
+				return err
+			}
+			from = found.end
 		}
-		if p.through = max(p.through, page.End.Stamp); p.through >= freed {
+		if p.through = from.stamp - 1; p.through >= freed {
 			p.emptied = !table.Feed.IsOn()
 			return nil
 		}
 	}
+}
+
+// delete takes the entries of some changes out of a table's log.
+func (e *Expirer) delete(ctx context.Context, table catalog.TableID, changes []scan.Change, seen topology.Stamp) error {
+	var deletions []backend.Mutation
+	bytes := 0
+	for i, c := range changes {
+		deletions = append(deletions, backend.Mutation{
+			Table: keyspace.LogTable(table), Device: c.Device, RowKey: changelog.Key(c.Stamp, c.Key), Old: []types.Value{}, Seen: seen,
+		})
+		if bytes += sizeOf(&c); len(deletions) < entriesPerCommit && bytes < bytesPerCommit && i+1 < len(changes) {
+			continue
+		}
+		if _, err := e.Writer.Save(ctx, deletions, backend.Author{}); err != nil {
+			return err
+		}
+		deletions, bytes = nil, 0
+	}
+	return nil
 }

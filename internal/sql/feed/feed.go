@@ -14,6 +14,7 @@ import (
 
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/settings"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -28,6 +29,8 @@ type Feed struct {
 	Plants catalog.Plants
 	// IsShare says that the reader has asked for only those plants, and so has no use for the others.
 	IsShare bool
+	// Payer, if set, is charged for changes while they are being read.
+	Payer *memory.Owner
 	// tag ends its positions. No other feed has it, nor this one once it may have missed a change.
 	// A position of all plants, which has wholeTag, is also good for a share.
 	tag, wholeTag uint32

@@ -191,10 +191,10 @@ func Execute(encoded, args []byte, views []scan.View, out []byte) ([]byte, error
 		return nil, err
 	}
 	narrow(views, e.table)
-	add := e.add
+	add, first := e.add, scan.Change{Stamp: e.from.stamp, Device: e.from.device, Key: e.from.key}
 	for _, view := range views {
 		err := eachLog(view, func(log scan.ChangeBatch) error {
-			return cmp.Or(e.findDoubts(log), log.Changes(e.table, e.from.stamp-1, add))
+			return cmp.Or(e.findDoubts(log), log.ChangesFrom(e.table, e.from.stamp-1, first, add))
 		})
 		if err != nil {
 			return nil, err

@@ -8,8 +8,8 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
-	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -73,16 +73,25 @@ func (f Feed) read(ctx context.Context, reader backend.Reader, snapshot backend.
 	if f.Table.Kind == catalog.SeriesTable {
 		room = readingsPageBytes
 	}
-	return readLog(ctx, reader, snapshot, f.Table.ID, f.spans(), after, snapshot.Stamp, room)
+	return f.readLog(ctx, reader, snapshot, after, room)
 }
 
-// readLog returns the changes of some spans after a position, up to a stamp or to where they fill about some room.
+// readLog returns the changes after a position, up to the snapshot or to where they fill about some room.
 //
 // No replica knows where that is, and a backlog would have each send a whole page of which little is kept. So the first round
 // asks each for a little, which tells how dense the changes are. The others ask for as many stamps as are likely to fit.
-func readLog(ctx context.Context, reader backend.Reader, snapshot backend.Snapshot, table catalog.TableID, spans []keys.Span, after Position, through topology.Stamp, room int) (Page, error) {
+func (f Feed) readLog(ctx context.Context, reader backend.Reader, snapshot backend.Snapshot, after Position, room int) (Page, error) {
+	held := f.Payer.Reserve(memory.Results)
+	defer held.Release()
+	table, spans, through := f.Table.ID, f.spans(), snapshot.Stamp
 	page, from := Page{Snapshot: snapshot}, place{stamp: after.Stamp + 1}
 	for bytes, share, window := 0, room/firstShare, through; from.stamp <= through && len(spans) > 0; share = room {
+		// One stamp can have any amount, so each round is paid for before it is read. The first is small.
+		if share == room {
+			if err := held.Resize(int64(bytes + room)); err != nil {
+				return Page{}, err
+			}
+		}
 		e := excerpt{table: table, from: from, end: place{stamp: min(from.stamp+window, through+1)}, room: room, readAt: after.ReadAt, doubts: page.doubts}
 		stats, err := reader.Read(ctx, &backend.Read{Snapshot: snapshot, Spans: spans, Fragment: fragment, Args: e.appendRequest(nil, share)}, e.merge)
 		if sqlstate.Is(err, sqlstate.SnapshotTooOld) && !backend.IsSnapshotLost(err) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/system/memory"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
@@ -121,6 +122,10 @@ func (t *Tails) join(f Feed, w *waiter) {
 			t.tails = map[tailKey]*tail{}
 		}
 		own = &tail{Feed: f, joined: make(chan struct{}, 1), quiet: w.after.Stamp, end: w.after}
+		if f.Payer != nil {
+			// The tail outlasts the session that began it.
+			own.Payer = &memory.Owner{Budget: f.Payer.Budget}
+		}
 		t.tails[f.key()] = own
 		go t.follow(own)
 	}
