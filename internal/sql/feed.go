@@ -118,6 +118,9 @@ func (x *execution) callFeed(p *feedPlan) (*feedCall, error) {
 	if stored == nil || stored.Feed.Since != p.table.Feed.Since || slices.Contains(t.Writes.Tables, p.table.ID) {
 		return nil, sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "a transaction cannot read the changes of %q once it has written to that or given it a feed; commit first", p.table.Name)
 	}
+	if err := x.snapshot.Catalog.CheckPositions(); err != nil {
+		return nil, err
+	}
 	args, err := x.rowOf(p.args)
 	if err != nil {
 		return nil, err

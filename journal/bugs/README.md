@@ -46,6 +46,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A false vouch lost writes in silence](a-false-vouch-lost-writes-in-silence.md)
 - [Before ranges had lives, a removed voter cleared a suspect](a-removed-voter-cleared-a-suspect.md)
 - [An upgrade with two histories stopped the cluster, or freed one's tables](an-upgrade-with-two-histories-stopped-or-freed-one.md)
+- [A following backup missed the history that a recovery gave up](a-follower-missed-history-that-was-given-up.md)
 - [A recovery left a refreshed view short](a-recovery-left-a-refreshed-view-short.md)
 - [A duplicate that a recovery had left could not be deleted](a-duplicate-of-a-recovery-could-not-be-deleted.md)
 - [Servers refused a range that had its majority](servers-refused-a-range-that-had-its-majority.md)

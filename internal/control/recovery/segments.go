@@ -203,6 +203,8 @@ func (s service) describeLost(entries []sealed.Entry) (all []LostHistory) {
 func (s service) giveUpLost(ctx context.Context, lostNodes []topology.NodeID, done *Plan) error {
 	noted := map[segment.Ref]bool{}
 	var refusal error
+	// An earlier order may have stopped midway.
+	begun := s.meta.Catalog().GivingUp
 	err := untilSettled(ctx, func() error {
 		found, err := s.survey(ctx, lostNodes)
 		if err != nil {
@@ -225,6 +227,12 @@ func (s service) giveUpLost(ctx context.Context, lostNodes []topology.NodeID, do
 			if refusal = s.shown.check(s.describeLost(lost)); refusal != nil {
 				return nil
 			}
+			if !begun {
+				if err := s.beginGivingUp(ctx); err != nil {
+					return err
+				}
+				begun = true
+			}
 		}
 		for _, history := range s.describeLost(slices.DeleteFunc(lost, func(e sealed.Entry) bool { return noted[e.Ref] })) {
 			done.LostHistory = append(done.LostHistory, history)
@@ -236,5 +244,8 @@ func (s service) giveUpLost(ctx context.Context, lostNodes []topology.NodeID, do
 			return err
 		}))
 	})
+	if err == nil && begun {
+		err = s.endGivingUp(ctx)
+	}
 	return errors.Join(err, refusal)
 }

@@ -78,7 +78,7 @@ func TestNoClientIsServedBelowVersion6(t *testing.T) {
 	c.Upgrade(2)
 	c.Await(2, "1", "SELECT count(*) FROM shoal.events WHERE kind = 'upgrade'")
 	c.Finalize(2)
-	c.Await(1, "7", versionQuery)
+	c.Await(1, fmt.Sprint(version.Own().Newest), versionQuery)
 }
 
 func TestANodeThatNeverReturnsDoesNotKeepTheVersionDown(t *testing.T) {

@@ -27,6 +27,9 @@ import (
 // Moment returns that of the transaction's snapshot, without its accounts.
 func (s Source) Moment() (export.Moment, error) {
 	snapshot, err := s.Snapshot()
+	if err == nil {
+		err = snapshot.Catalog.CheckPositions()
+	}
 	if err != nil {
 		return export.Moment{}, err
 	}

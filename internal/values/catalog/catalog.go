@@ -45,6 +45,8 @@ type Catalog struct {
 	FeedExpiries map[TableID]FeedExpiry `json:",omitempty"`
 	// FeedsRestarted is when a recovery last ended the positions of all feeds, in Unix microseconds. It needs cluster version 7.
 	FeedsRestarted int64 `json:",omitzero"`
+	// GivingUp says that a recovery is giving up history, which no feed shows as a change. It needs cluster version 8.
+	GivingUp bool `json:",omitzero"`
 	// Holds has the oldest snapshot of each node that has had one in use for long.
 	Holds map[topology.NodeID]Hold `json:",omitempty"`
 	// Backups has the running ones, for which segments are kept. It is replaced, not changed.

@@ -141,3 +141,11 @@ func (c *Catalog) CheckMended(stamp topology.Stamp, read []Buckets, spans ...key
 	}
 	return nil
 }
+
+// CheckPositions fails while no position of a feed could be relied on.
+func (c *Catalog) CheckPositions() error {
+	if c.GivingUp {
+		return sqlstate.Errorf(sqlstate.Unavailable, "changes cannot be followed until shoal recover has given up the lost history; if it has stopped, run it again")
+	}
+	return nil
+}
