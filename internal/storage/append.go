@@ -64,6 +64,9 @@ func (a *appender) apply(stamp topology.Stamp, encoded []byte) (result command.R
 	if err := a.findHeld(stamp); err != nil {
 		return result, err
 	}
+	if err := a.holdBesideStatuses(); err != nil {
+		return result, err
+	}
 	if result, err = a.add(stamp); err != nil {
 		return result, err
 	}

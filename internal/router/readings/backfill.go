@@ -32,6 +32,10 @@ func (w *Writer) BackfillReadings(options backend.WriteOptions) backend.ReadingS
 // a command. So the times are checked first, and a command acts only if that check still stands.
 // Otherwise nothing that the round found of that device counts, and the next starts with all its readings.
 func (s *readingStream) backfill(ctx context.Context, snapshot backend.Snapshot, sorted []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
+	sorted, rejected, err := s.withholdBare(ctx, snapshot, sorted, rejected)
+	if err != nil {
+		return nil, err
+	}
 	// begun has the devices of which an earlier round has settled some readings.
 	begun := map[keys.Key]bool{}
 	for tries, heldRounds := 0, 0; len(sorted) > 0 && tries < backfillTries; {

@@ -154,14 +154,10 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 	if err := cmp.Or(s.oldest.check(snapshot.Catalog, s.highest, snapshot.Stamp), snapshot.CheckKeeping(readings)); err != nil {
 		return nil, err
 	}
-	if s.options.WithStatuses {
-		if err := s.judgeZeros(ctx, snapshot, readings); err != nil {
-			return nil, err
-		}
+	readings, rejected, err := s.prepare(ctx, snapshot, readings)
+	if err != nil {
+		return nil, err
 	}
-	readings, rejected := setAside(readings, snapshot)
-	s.oldest.noteReadings(readings)
-	inTurn(cpu.From(ctx), func() { sortForAppend(readings) })
 	readings, rejected, isGuarded, err := s.guardStatuses(ctx, snapshot, readings, rejected)
 	if err != nil {
 		return nil, err
@@ -181,9 +177,15 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 	}
 	if !small && !fitsOneChunk(readings) {
 		ctx = s.enlarge(ctx)
+		// A range cannot leave alone a device that it gets in parts.
+		if readings, rejected, err = s.withholdBare(ctx, snapshot, readings, rejected); err != nil {
+			return nil, err
+		}
 		if readings, err = s.saveLongDevices(ctx, snapshot, readings); err != nil {
 			return nil, err
 		}
+	} else {
+		terms.Statuses = s.statusTables(snapshot.Catalog, readings, rejected, isGuarded)
 	}
 	all := appends{task: cpu.From(ctx), terms: terms, readings: readings, small: small, returnsRefused: s.options.ReturnsRefused}
 	if rejected, err = s.appendWaves(ctx, snapshot, &all, isGuarded, rejected); err != nil {
@@ -205,6 +207,19 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 	}
 	kept, err := s.keepRejected(ctx, snapshot, rejected)
 	return append(kept, refused...), err
+}
+
+// prepare sets aside the readings that must not be appended, and sorts the others.
+func (s *readingStream) prepare(ctx context.Context, snapshot backend.Snapshot, readings []backend.Reading) ([]backend.Reading, []rejectedReading, error) {
+	if s.options.WithStatuses {
+		if err := s.judgeZeros(ctx, snapshot, readings); err != nil {
+			return nil, nil, err
+		}
+	}
+	sorted, rejected := setAside(readings, snapshot)
+	s.oldest.noteReadings(sorted)
+	inTurn(cpu.From(ctx), func() { sortForAppend(sorted) })
+	return sorted, rejected, nil
 }
 
 // appendWaves sends all readings, a chunk of each device at a time, and collects in all what became of them.

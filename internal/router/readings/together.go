@@ -45,10 +45,13 @@ func (s *readingStream) WriteTogether(ctx context.Context, batches iter.Seq2[[]b
 		for batch, err := range batches {
 			if err == nil {
 				err = s.admit(deadline.WithArrival(ctx, s.writer.scheduler, true), batch, func(ctx context.Context, snapshot backend.Snapshot) error {
-					sorted, rejected := setAside(batch, snapshot)
-					s.oldest.noteReadings(sorted)
-					inTurn(cpu.From(ctx), func() { sortForAppend(sorted) })
-					sorted, rejected, err := s.withholdStatuses(ctx, snapshot, sorted, rejected, nil)
+					sorted, rejected, err := s.prepare(ctx, snapshot, batch)
+					if err == nil {
+						sorted, rejected, err = s.withholdStatuses(ctx, snapshot, sorted, rejected, nil)
+					}
+					if err == nil {
+						sorted, rejected, err = s.withholdBare(ctx, snapshot, sorted, rejected)
+					}
 					if err != nil {
 						return err
 					}

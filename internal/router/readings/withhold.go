@@ -15,6 +15,9 @@ import (
 // A status is a text reading of its own. If its time has a value from another line and no status, it would be saved, and pass for that value's.
 // So it is withheld, as a conflict. Finding that out takes a read, which a live write is spared: a value that is its sensor's newest meets no other,
 // and under command.Unchecked a range leaves alone each device that has any other.
+// The rule holds both ways. A value whose time has a status that is not its own is a conflict too.
+
+const besideOtherStatus = "the sensor has a status at the same time that did not come with this value; to replace that, first delete it from the table of text"
 
 func (s *readingStream) isStatus(r *backend.Reading) bool {
 	return s.options.OnlyStatuses || s.options.WithStatuses && r.IsStatus()
@@ -71,6 +74,10 @@ func ofLine(readings []backend.Reading, line int32) *backend.Reading {
 type suspect struct {
 	status, own                   *backend.Reading
 	hasValue, isRepeat, hasStatus bool
+	// places has what the request has at its time, for each table that its value could be in.
+	places [][]backend.Reading
+	// differs says that its time has another status, which is stored or is an earlier line's.
+	differs bool
 }
 
 // withholdStatuses moves such statuses from sorted to rejected, and with them the values that would pass for repeats. Unless lines is nil, it looks only at those.
@@ -97,7 +104,7 @@ func (s *readingStream) withholdStatuses(ctx context.Context, snapshot backend.S
 	verdicts, err := s.compare(ctx, command.Terms{}, asked)
 	for i, v := range verdicts {
 		if each := &suspects[asked[i].Line]; v != vacant && asked[i].Sensor == each.status.Sensor {
-			each.hasStatus = true
+			each.hasStatus, each.differs = true, v == otherValue
 		} else if v != vacant {
 			each.hasValue, each.isRepeat = true, v == sameValue
 		}
@@ -108,10 +115,31 @@ func (s *readingStream) withholdStatuses(ctx context.Context, snapshot backend.S
 			if each.isRepeat && each.own != nil {
 				backend.Reject(each.own, backend.RejectedConflict, backend.OneHasStatus)
 			}
+		} else if !each.hasValue {
+			each.rejectMisfits(sorted)
 		}
 	}
 	sorted, withheld := setAside(sorted, snapshot)
 	return sorted, append(rejected, withheld...), err
+}
+
+// rejectMisfits marks the values that would be the first of their time, and would stand beside a status other than their line's.
+func (each *suspect) rejectMisfits(sorted []backend.Reading) {
+	statuses := atMoment(sorted, *each.status)
+	if ofLine(statuses, each.status.Line) != each.status {
+		// A line's first status speaks for it.
+		return
+	}
+	if each.own != nil && each.differs {
+		backend.Reject(each.own, backend.RejectedConflict, besideOtherStatus)
+	}
+	for _, sent := range each.places {
+		for i := 0; i < len(sent) && (each.own == nil || each.differs); i++ {
+			if ofLine(statuses, sent[i].Line) == nil && sent[i].Line > each.status.Line {
+				backend.Reject(&sent[i], backend.RejectedConflict, besideOtherStatus)
+			}
+		}
+	}
 }
 
 // appendQuestions notes what earlier lines have at the status's time, and appends what is to be looked for among the stored readings.
@@ -122,14 +150,19 @@ func (each *suspect) appendQuestions(asked, sorted []backend.Reading, numbers ca
 	if numbers != 0 {
 		places = append(places, backend.Reading{Device: text.Device, Table: numbers, Sensor: text.Sensor, Time: text.Time})
 	}
+	first := &atMoment(sorted, *each.status)[0]
 	for _, place := range places {
 		sent := atMoment(sorted, place)
+		if len(sent) > 0 && sent[len(sent)-1].Line > text.Line {
+			each.places = append(each.places, sent)
+		}
 		own := ofLine(sent, text.Line)
 		if len(sent) > 0 && sent[0].Line < text.Line && ofLine(atMoment(sorted, *each.status), sent[0].Line) == nil {
 			each.hasValue, each.isRepeat = true, own != nil && sameValues(own, &sent[0])
 		}
 		if own != nil {
-			each.own = own
+			// A value of the first status's own line would be saved in this one's stead.
+			each.own, each.differs = own, !sameValues(each.status, first) && ofLine(sent, first.Line) == nil
 			return append(asked, *each.status, *own)
 		}
 	}

@@ -55,6 +55,11 @@ func merge(writes []*write) *merged {
 		r.Generation, r.Floor, terms.Since = min(r.Generation, w.request.Generation), max(r.Floor, w.request.Floor), min(terms.Since, w.terms.Since)
 		terms.Checked, terms.Notes = max(terms.Checked, w.terms.Checked), terms.Notes || w.terms.Notes
 		terms.Guard.Arrived = max(terms.Guard.Arrived, w.terms.Guard.Arrived)
+		for _, table := range w.terms.Statuses {
+			if !slices.Contains(terms.Statuses, table) {
+				terms.Statuses = append(slices.Clip(terms.Statuses), table)
+			}
+		}
 		for position, reading := range w.readings {
 			reading.Line = int32(len(readings))
 			readings, origins = append(readings, reading), append(origins, origin{int32(i), int32(position)})

@@ -40,7 +40,7 @@ func TestSuccessMeansKept(t *testing.T) {
 		{"untagged", "@ n=7 T0\n@,quality=A n=7 T0", 400, "only one of them has a quality tag", "n 7; n 7 conflict; n.quality A conflict"},
 		{"first", "@,quality=A n=7 T0\n@,quality=A n=7 T0\n@ m=1,s=\"on\" T0\n@ m=1 T0", 204, "", "m 1; n 7; n.quality A; s on"},
 		{"first", "@ n=7,m=1 T0\n@,quality=A s=\"on\" T0", 400, "1 readings saved, 2 kept", "m 1; n 7; n.quality A; s on; n 7 conflict; s.quality A conflict; s on conflict"},
-		{"mended", "@,quality=Fault n=-1 T0\n@,quality=Good n=7 T0", 400, "of the quality tag", "n 7; n.quality Fault; n -1 bad; n.quality Good conflict"},
+		{"mended", "@,quality=Fault n=-1 T0\n@,quality=Good n=7 T0", 400, "did not come with this value", "n.quality Fault; n -1 bad; n 7 conflict; n.quality Good conflict"},
 		{"both", "@,quality=Good n=2 T1", 204, "", "n 2; n.quality Good"},
 		{"both", "@,quality=Good n=1 T0", 400, "0 readings saved, 1 kept in rejected_readings,", "n 2; n.quality Good; n 1 late; n.quality Good late"},
 		{"latin", "@ unit=\"\xb0C\",power=5 T0", 400, "1 readings saved, 1 kept", `power 5; unit \xB0C inexact`},
@@ -64,7 +64,7 @@ func TestSuccessMeansKept(t *testing.T) {
 			t.Errorf("%s: kept %s", step.body, kept)
 		}
 	}
-	if metrics := send(t, "GET", cluster.HTTPURL(0)+"/metrics", "", "Authorization", "Token "+cluster.Keys.Admin.Token); !strings.Contains(metrics.body, "\nshoal_rejected_readings_total 24\n") {
+	if metrics := send(t, "GET", cluster.HTTPURL(0)+"/metrics", "", "Authorization", "Token "+cluster.Keys.Admin.Token); !strings.Contains(metrics.body, "\nshoal_rejected_readings_total 25\n") {
 		t.Error("the rejected readings are not counted")
 	}
 }
@@ -188,7 +188,7 @@ func TestAStatusIsNotSavedBesideAnEarlierValue(t *testing.T) {
 		{"g", "@ n=7 T0", 204, ""},
 		{"g", "@,quality=Good n=9007199254740993i T0", 400, "9007199254740993 inexact; Good conflict"},
 		{"c", "@,quality=Bad n=-1 T0", 204, "Bad"},
-		{"c", "@ n=7 T0", 204, "Bad"},
+		{"c", "@ n=7 T0", 400, "Bad"},
 		{"c", "@,quality=Bad n=-1 T0", 204, "Bad"},
 	} {
 		body := strings.NewReplacer("@", "readings,plant=p,line=l,device="+step.device, "T0", "1710324000000000000").Replace(step.body)

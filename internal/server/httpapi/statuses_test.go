@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -58,4 +59,51 @@ func TestAClusterThatIsNotFinalizedJudgesAZeroByItsOwnSensorAndItsPost(t *testin
 		{"d", "@,quality=192 a=3 1\n@,quality=0 b=-9 1", 400, "a 3 192; b -9 doubtful status"},
 		{"d", "@,quality=0 a=-8 2", 204, "a 3 192; b -9 doubtful status; a -8 bad"},
 	}...)
+}
+
+func TestAValueIsNotSavedBesideAnotherLinesStatus(t *testing.T) {
+	const refused = "n -1 bad; n 7 conflict"
+	for _, options := range []string{"RESET (late_readings)", "SET (late_readings = 'store')", "SET (reorder_window = '5ms')"} {
+		t.Run(options, func(t *testing.T) {
+			t.Parallel()
+			cluster := nodetest.Start(t, 1)
+			queryText(t, cluster.Connect(0), "ALTER TABLE readings "+options)
+			postSteps(t, cluster, []statusStep{
+				{"bare", "@,quality=Bad n=-1 1", 204, "n -1 bad"},
+				{"bare", "@ n=7,m=1 1\n@ n=8 2", 400, "m 1; n 8; " + refused},
+				{"good", "@,quality=Bad n=-1 1", 204, "n -1 bad"},
+				{"good", "@,quality=Good n=7 1", 400, refused},
+				{"mixed", "@,quality=Bad n=-1 1", 204, "n -1 bad"},
+				{"mixed", "@ n=7 1\n@,quality=Good m=1 1", 400, "m 1 Good; " + refused},
+				{"together", "@,quality=Bad n=-1 1\n@ n=7 1", 400, refused},
+				{"two", "@,quality=Bad n=-1 1\n@,quality=Good n=7 1", 400, refused},
+				{"field", `@,sensor=n value=-1,quality="Bad" 1`, 204, "n -1 bad"},
+				{"field", `@,sensor=n value=7,quality="Good" 1`, 400, refused},
+				{"before", "@,quality=Bad n=-1 5", 204, "n -1 bad"},
+				{"before", "@ n=7 1", 204, "n 7; n -1 bad"},
+			}...)
+		})
+	}
+}
+
+func TestAStatusThatOutlivesItsValueMarksNoOther(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	admin := cluster.Connect(0)
+	postSteps(t, cluster, statusStep{"d", "@,quality=Uncertain a=1,b=1,c=1,e=1 1", 204, "a 1 Uncertain; b 1 Uncertain; c 1 Uncertain; e 1 Uncertain"})
+	queryText(t, admin, "TRUNCATE readings")
+	queryText(t, admin, "DELETE FROM text_readings WHERE sensor = 'e.quality'")
+	postSteps(t, cluster, statusStep{"d", "@,quality=Good a=2 1\n@ b=2,e=2 1\n@,quality=Uncertain c=2 1", 400, "c 2 Uncertain; e 2; a 2 conflict; b 2 conflict"})
+}
+
+func TestALongPostSavesNoValueBesideAnotherLinesStatus(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	postSteps(t, cluster, statusStep{"d", "@,quality=Bad n=-1 50000", 204, "n -1 bad"})
+	var body strings.Builder
+	for second := range 120_000 {
+		fmt.Fprintf(&body, "%s n=7 %d\n", tags, second+1)
+	}
+	got := send(t, "POST", cluster.HTTPURL(0)+"/write?precision=s", body.String(), "Authorization", "Token "+cluster.Keys.Admin.Token)
+	if !strings.Contains(got.body, "119999 readings saved, 1 kept") || !strings.Contains(got.body, "line 50000: conflict") {
+		t.Errorf("got %d %s", got.status, got.body)
+	}
 }

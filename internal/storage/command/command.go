@@ -81,6 +81,9 @@ const fixedAppend = 70
 // checkedDelete is that of a Delete with a Checked, and notingWrite that of a whole Write with Notes. The last three need version.V6.
 const overwrite, correction, checkedDelete, notingWrite = 29, 60, 61, 62
 
+// heedingWrite is that of a Write with Notes and Statuses. It needs version.V8.
+const heedingWrite = 114
+
 // Unreject deletes the rows of the rejected readings that it lists as a Reject does, unless they have changed after Since or are locked.
 const Unreject Kind = 30
 
@@ -97,7 +100,7 @@ func KindOf(command []byte) (Kind, error) {
 		return Kind(command[1] &^ 0x80), nil
 	case fixedAppend:
 		return Append, nil
-	case overwrite, correction, notingWrite:
+	case overwrite, correction, notingWrite, heedingWrite:
 		return Write, nil
 	case checkedDelete:
 		return Delete, nil

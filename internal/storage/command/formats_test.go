@@ -45,6 +45,7 @@ func TestFormatsAreAsPinned(t *testing.T) {
 		wiretest.Bytes("reject", wiretest.Sample[Rejection]().Encode(nil, readings)),
 		wiretest.Bytes("unreject", EncodeUnreject(nil, 1, readings)),
 		wiretest.Bytes("guarded write", EncodeWrite(nil, Terms{Since: terms.Since, Whole: true, Notes: true, Guard: guard}, readings)),
+		wiretest.Bytes("heeding write", EncodeWrite(nil, Terms{Since: terms.Since, Whole: true, Notes: true, Statuses: []StatusTable{{Values: 7, Statuses: 8}}}, readings)),
 		wiretest.Bytes("guarded decide", (&Change{Kind: Decide, Request: change.Request, Guard: guard}).Encode(nil)),
 		wiretest.Bytes("results", results),
 	)

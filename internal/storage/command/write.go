@@ -42,7 +42,13 @@ type Terms struct {
 	// Fixed lets the readings take the form that is quickest to apply, which needs version.V7.
 	Fixed bool
 	Guard Guard
+	// Statuses has a Write with Notes hold a device if a reading that it would add is not newer than its sensor's statuses.
+	// It needs version.V8, and no Deletes.
+	Statuses []StatusTable
 }
+
+// StatusTable says which table of text keeps the statuses of a table's readings.
+type StatusTable struct{ Values, Statuses catalog.TableID }
 
 // kind returns the earliest kind byte that can say all the terms.
 func (t *Terms) kind() byte {
@@ -51,6 +57,8 @@ func (t *Terms) kind() byte {
 		return correction
 	case len(t.Replaced) == 1:
 		return overwrite
+	case t.Notes && len(t.Statuses) > 0:
+		return heedingWrite
 	case t.Notes:
 		return notingWrite
 	case t.Whole:
@@ -107,6 +115,11 @@ func encodeWrite(dst []byte, terms Terms, late, ahead []backend.Reading, texts t
 	case correction:
 		dst = wire.AppendBool(wire.AppendBool(dst, terms.PassesOverwrites), terms.PassesLate)
 		dst = appendDeletes(appendDeletes(dst, terms.Replaced), terms.Kept)
+	case heedingWrite:
+		dst = wire.AppendUint(dst, len(terms.Statuses))
+		for _, each := range terms.Statuses {
+			dst = wire.AppendUint(wire.AppendUint(dst, each.Values), each.Statuses)
+		}
 	}
 	dst = wire.AppendUint(dst, len(texts.tables))
 	for _, table := range texts.tables {
@@ -191,12 +204,16 @@ func (e *Envelope) Reset(command []byte) error {
 	kind, guard, in := readHead(command)
 	e.Guard = guard
 	e.Since, e.Checked, e.Whole = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), kind != byte(Write)
-	switch e.Notes = kind == notingWrite || kind == correction; kind {
+	switch e.Notes = kind == notingWrite || kind == heedingWrite || kind == correction; kind {
 	case overwrite:
 		e.Replaced = readDeletes(&in, 1)
 	case correction:
 		e.PassesOverwrites, e.PassesLate = in.Bool(), in.Bool()
 		e.Replaced, e.Kept = readDeletes(&in, in.Count()), readDeletes(&in, in.Count())
+	case heedingWrite:
+		for range in.Count() {
+			e.Statuses = append(e.Statuses, StatusTable{catalog.TableID(in.Uint()), catalog.TableID(in.Uint())})
+		}
 	}
 	for range in.Count() {
 		e.TextTables = append(e.TextTables, catalog.TableID(in.Uint()))

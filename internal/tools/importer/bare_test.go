@@ -40,6 +40,33 @@ func TestAStatusIsNotSavedBesideAnotherRowsValue(t *testing.T) {
 	}
 }
 
+func TestAValueIsNotSavedBesideAnotherRowsStatus(t *testing.T) {
+	t.Parallel()
+	const header, untagged, bad, good = "time,n,quality\n", "1710324000,7,\n", "1710324000,-1,Bad\n", "1710324000,7,Good\n"
+	const exported = "readings,plant=p,line=l,device=exported n.quality=\"Good\" 1710324000000000000\n"
+	cluster := nodetest.Start(t, 1)
+	for device, each := range map[string]struct {
+		files []string
+		want  string
+	}{
+		"bare":     {[]string{header + bad, header + untagged + "1710324001,8,\n"}, "-1 bad; 7 conflict; 8"},
+		"good":     {[]string{header + bad, header + good}, "-1 bad; 7 conflict"},
+		"one file": {[]string{header + bad + good}, "-1 bad; 7 conflict"},
+		"again":    {[]string{header + good, header + good}, "7"},
+		"exported": {[]string{exported, header + untagged}, "7"},
+	} {
+		for _, file := range each.files {
+			if _, err := load(t, cluster, file, forDevice(device)); err != nil {
+				t.Errorf("%s: %v", file, err)
+			}
+		}
+		if got := column(t, cluster.Connect(0), `SELECT concat_ws(' ', value, reason) FROM (SELECT device, value, NULL FROM readings UNION ALL SELECT device, value, reason FROM rejected_readings)
+			t (device, value, reason) WHERE device = $1 ORDER BY value`, device); got != each.want {
+			t.Errorf("%s: got %s, want %s", device, got, each.want)
+		}
+	}
+}
+
 func TestAZeroIsImportedIntoATableWhoseColumnsHaveOtherNames(t *testing.T) {
 	t.Parallel()
 	options := forDevice("d")

@@ -82,6 +82,9 @@ type series struct {
 	// last is the time of the last reading. isUnordered says that some reading was older than the one before it.
 	last        int64
 	isUnordered bool
+	// all bounds its times in all files, with both meanings of those that repeat. misfits has those whose stored statuses do not fit them.
+	all     stretch
+	misfits []int64
 	// next is the series that came after it in the file, as it tends to again. That is cheaper to try than the map.
 	next *series
 }
@@ -172,6 +175,9 @@ func (s *series) add(file int, when moment, value []byte, hasStatus bool) {
 	}
 	s.hasBare = s.hasBare || !hasStatus
 	s.seen.add(when.at)
+	if s.all.add(when.at); when.repeat != 0 {
+		s.all.add(when.at - when.repeat)
+	}
 	if s.hasSound = s.hasSound || value[0] == separator[0]; s.gapWords != nil {
 		s.gapWords[string(value[len(separator):])]++
 	}

@@ -38,6 +38,9 @@ func (im *Importer) Save(ctx context.Context, progress func(readings int)) error
 			return fmt.Errorf("%s: %w", strings.ReplaceAll(key[1:len(key)-1], separator, "/"), err)
 		}
 	}
+	if err := im.findMisfits(ctx); err != nil {
+		return err
+	}
 	// Statuses come first, so a stored value that has none is another's.
 	first, _ := slices.BinarySearch(keys, statusesKind)
 	end, _ := slices.BinarySearch(keys, rowsKind)
@@ -80,7 +83,7 @@ type sender struct {
 
 // take gathers a whole series, and frees its memory.
 func (s *sender) take(ctx context.Context, each *series, key string) (err error) {
-	var taken []int64
+	taken := each.misfits
 	if strings.HasPrefix(key, statusesKind) {
 		if taken, err = s.bareTimes(key); err != nil {
 			return err
@@ -108,7 +111,7 @@ func (s *sender) gather(ctx context.Context, names []string, records []record, t
 			continue
 		}
 		reason, text, _ := strings.Cut(r.value, separator)
-		if _, isTaken := slices.BinarySearch(taken, r.at); isTaken && reason == "" {
+		if _, isTaken := slices.BinarySearch(taken, r.at); reason == "" && (isTaken || names[0][:1] == readingsKind && followsBad(records, i)) {
 			reason = string(backend.RejectedConflict)
 		}
 		if reason != "" {

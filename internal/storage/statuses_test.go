@@ -1,0 +1,46 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/storage/command"
+	"shoal/internal/values/keys"
+)
+
+// Replicas differ in which sensors they have in memory, and must all hold the same devices.
+func TestAValueThatIsNotNewerThanItsStatusesIsHeldWhereverThoseAre(t *testing.T) {
+	const statusTable, sensors = readingsTable + 1, 1500
+	terms := command.Terms{Whole: true, Notes: true, Statuses: []command.StatusTable{{Values: readingsTable, Statuses: statusTable}}}
+	device := keys.Device("p", "l", "d")
+	for _, state := range []string{"in memory", "restarted", "idle"} {
+		r := newSealedRange(t)
+		for i := range sensors {
+			status := backend.Reading{Device: device, Table: statusTable, Sensor: fmt.Sprint(i, ".quality"), Time: epoch, Detail: &backend.Detail{Text: "Bad", IsText: true}}
+			r.do(command.EncodeWrite(nil, command.Terms{Since: r.stamp}, []backend.Reading{status}))
+		}
+		if r.sealAll(); state == "idle" {
+			r.evict(1 << 20)
+		}
+		if check(t, save(r.Range)); state != "in memory" {
+			r.restart()
+		}
+		if isIdle := r.Size().Sensors == 0; isIdle != (state == "idle") {
+			t.Fatalf("%s: %d sensors are in memory", state, r.Size().Sensors)
+		}
+		for _, each := range []struct {
+			sensor string
+			time   int64
+			held   []int
+		}{{"1", epoch, []int{0}}, {"2", epoch - 1, []int{0}}, {"3", epoch + 1, nil}, {"3", epoch, nil}, {"other", epoch, nil}} {
+			r.stamp++
+			terms.Since = r.stamp - 1
+			value := backend.Reading{Device: device, Table: readingsTable, Sensor: each.sensor, Time: each.time}
+			if got := apply(r.Range, r.stamp, command.EncodeWrite(nil, terms, []backend.Reading{value})); !slices.Equal(got.Held, each.held) {
+				t.Errorf("%s: %+v gave %+v", state, each, got)
+			}
+		}
+	}
+}
