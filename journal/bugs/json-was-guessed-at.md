@@ -15,5 +15,13 @@ K804 has no exact answer. Taking every unknown whole number for a label would se
 So a key that has only had 1 to 32 is a label if its first change comes with another reading's leap, or if its first numbers take three rounds. Machines that are alike still merge for those rounds, and for good if they come in no order or count from 0 or past 32.
 
 **Cost.** A machine's `"fault": true` beside its readings sets them aside until `--sensor-keys fault` is given. So does a gear that first changes as its speed doubles.
+Decoding one message took, in ns, in three alternate runs on a shared machine:
+
+| Message | 0.6.0 | Now |
+| --- | --- | --- |
+| One reading | 1739, 1674, 1319 | 1771, 1559, 1770 |
+| Three, of which two are small numbers under unknown keys | 2138, 1821, 1791 | 2480, 2468, 2481 |
+| A time with no zone, which has the message searched for one | 3957, 4094, 4109 | 5963, 6466, 6162 |
+| A hundred readings | 36948, 26809, 31694 | 30193, 31469, 33256 |
 
 **Tests.** `mutation_test.go` moves each key through nine shapes of a message. `TestLevelsThatNameNothingMayTellSensorsApart` and `TestACodeWithItsTopBitSetIsBadWithOrWithoutASign` have the last two.

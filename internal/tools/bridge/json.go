@@ -106,6 +106,8 @@ type object struct {
 	roles uint16
 	// hasValue says that it is one reading, and isShort that it has keys of one letter, as gateways such as Kepware's write them.
 	hasValue, isShort bool
+	// hasUnknown says that a word isUnknown.
+	hasUnknown bool
 	// hasOPC says that a word isOPC, and hasStatus that a member has given one. timeKey is that of the member which has given the time.
 	hasOPC, hasStatus bool
 	timeKey           string
@@ -113,6 +115,7 @@ type object struct {
 
 func (o *object) add(key string, w *word, value gjson.Result) {
 	o.members, o.roles, o.hasOPC = append(o.members, member{key: key, word: w, role: w.role, value: value}), o.roles|1<<w.role, o.hasOPC || w.isOPC
+	o.hasUnknown = o.hasUnknown || w.isUnknown
 }
 
 func (o *object) mayHave(r role) bool { return o.roles&(1<<r) != 0 }
@@ -165,6 +168,9 @@ func (f *JSONFormat) Decode(m *Message, out *Batch) {
 
 // WithoutSchema takes a value out of the envelope that Kafka Connect writes, which has just "schema" and "payload".
 func WithoutSchema(whole gjson.Result) gjson.Result {
+	if !strings.Contains(whole.Raw, `"schema"`) {
+		return whole
+	}
 	var schema, payload gjson.Result
 	isEnvelope := whole.IsObject()
 	whole.ForEach(func(key, value gjson.Result) bool {

@@ -44,15 +44,14 @@ func mayNumberMachine(value gjson.Result) bool {
 
 // readNumbered puts an object's readings in doubt if an unknown key shows them to be another machine's.
 func (f *JSONFormat) readNumbered(o *object) {
-	isUnknown := func(m *member) bool { return m.word.isUnknown && m.role == readingKey && !m.isLabel }
-	if len(f.numbered) == 0 && !slices.ContainsFunc(o.members, func(m member) bool { return isUnknown(&m) && mayNumberMachine(m.value) }) {
+	if !o.hasUnknown {
 		return
 	}
 	owner := hashNames(f.Table, &o.names)
 	n, awaitsChange := f.numbered[owner], false
 	for i := range o.members {
 		m := &o.members[i]
-		if !isUnknown(m) || n == nil && !mayNumberMachine(m.value) {
+		if !m.word.isUnknown || m.role != readingKey || m.isLabel || n == nil && !mayNumberMachine(m.value) {
 			continue
 		}
 		if n == nil {

@@ -83,7 +83,7 @@ func TestNoCommitOutgrowsWhatABrokerTakes(t *testing.T) {
 		largest.Store(max(largest.Load(), int64(len(request.(*kmsg.OffsetCommitRequest).Topics[0].Partitions))))
 		return nil, nil, false
 	})
-	// Nothing is committed while a line is deferred, so all fall due at once.
+	// Each partition has a deferred line, so all fall due at once.
 	r.rows("SELECT shoal.limit_to_plants('kafka', '{q}')::text")
 	var records []*kgo.Record
 	for i := range int32(partitions) {

@@ -166,10 +166,7 @@ func (c *consumer) saveAll(running, saving context.Context, parcels <-chan *parc
 		if _, err := c.poster.Save(saving, &next.Batch); err != nil {
 			return err
 		}
-		if held = latest(append(held, next.reached...)); c.poster.WaitsFor == "" {
-			c.offsets.noteSaved(held)
-			held = nil
-		}
+		held = c.offsets.noteSaved(latest(append(held, next.reached...)), c.poster.Waiting.Deliveries)
 		c.poster.Report()
 	}
 	return nil

@@ -267,3 +267,15 @@ func TestASettingThatCannotWorkEndsTheCommand(t *testing.T) {
 	r.start()
 	r.awaitCommitted(1)
 }
+
+func TestDeferredLinesHoldBackOnlyTheirOwnPartition(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 2)
+	r.rows("SELECT shoal.limit_to_plants('kafka', '{p}')::text")
+	forbidden := record("q/l/d", `{"a": 1}`)
+	r.sendPlaced(forbidden, placed(0, 0, `{"b": 1}`), placed(1, 0, `{"a": 1}`), placed(1, 1, `{"a": 2}`), placed(1, 2, `{"a": 3}`))
+	r.start()
+	r.awaitCommitted(3)
+	r.rows("SELECT shoal.limit_to_plants('kafka', NULL)::text")
+	r.awaitCommitted(5)
+}

@@ -139,6 +139,13 @@ func (o *offsets) drop(partitions map[string][]int32) (had bool) {
 	return had
 }
 
+// list returns the partitions that are assigned.
+func (o *offsets) list() []*partition {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.Collect(maps.Values(o.assigned))
+}
+
 // dropTopic forgets one that is gone. Its offsets would skip the records of a new one with its name.
 func (o *offsets) dropTopic(topic string) {
 	o.mu.Lock()
@@ -146,12 +153,22 @@ func (o *offsets) dropTopic(topic string) {
 	maps.DeleteFunc(o.assigned, func(id partitionID, _ *partition) bool { return id.topic == topic })
 }
 
-func (o *offsets) noteSaved(positions []position) {
+// noteSaved takes positions that have been posted, and returns those whose partitions have lines among the deliveries that wait.
+func (o *offsets) noteSaved(positions []position, waiting []bridge.Delivery) (held []position) {
+	isWaiting := map[*atomic.Bool]bool{}
+	for _, d := range waiting {
+		isWaiting[d.Withdrawn] = true
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, p := range positions {
-		p.saved = p
+		if isWaiting[&p.withdrawn] {
+			held = append(held, p)
+		} else {
+			p.saved = p
+		}
 	}
+	return held
 }
 
 func (o *offsets) keepCommitting(ctx context.Context, client *kgo.Client) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -30,6 +31,9 @@ type parcel struct {
 type arrival struct {
 	*kgo.Record
 	partition *partition
+	// due is the highest timestamp of its partition up to it, in milliseconds, and end counts that partition's bytes.
+	due int64
+	end int
 }
 
 // reader turns what has been fetched into parcels.
@@ -39,6 +43,7 @@ type reader struct {
 	// notes starts the next parcel.
 	notes    bridge.Batch
 	failures clientLog
+	merge    merge
 }
 
 func (c *consumer) newReader() *reader {
@@ -75,8 +80,12 @@ func (r *reader) read(ctx context.Context, parcels chan<- *parcel) (err error) {
 
 // poll appends the next records. No partition changes hands until they are bound to theirs.
 func (r *reader) poll(ctx context.Context, polled []arrival) (_ []arrival, refusal error) {
-	fetches := r.client.PollRecords(ctx, pollRecords)
+	if polled = r.merge.release(polled); len(polled) > 0 {
+		return polled, nil
+	}
+	fetches := r.fetch(ctx)
 	defer r.client.AllowRebalance()
+	r.client.ResumeFetchPartitions(byTopic(r.merge.follow(r.offsets.list())))
 	fetches.EachPartition(func(fetched kgo.FetchTopicPartition) {
 		if fetched.Err != nil {
 			refusal = errors.Join(refusal, r.noteFailure(fetched))
@@ -88,11 +97,23 @@ func (r *reader) poll(ctx context.Context, polled []arrival) (_ []arrival, refus
 		p := r.offsets.partition(fetched.Topic, fetched.Partition)
 		r.noteGap(p, min(fetched.LogStartOffset, fetched.Records[0].Offset))
 		p.next = fetched.Records[len(fetched.Records)-1].Offset + 1
-		for _, record := range fetched.Records {
-			polled = append(polled, arrival{Record: record, partition: p})
-		}
+		r.merge.add(p, fetched.Records, p.next < fetched.LastStableOffset)
 	})
-	return polled, refusal
+	return r.merge.release(polled), refusal
+}
+
+// fetch waits for records, but not for long while others wait.
+func (r *reader) fetch(ctx context.Context) kgo.Fetches {
+	pause, resume, isWaiting := r.merge.pace()
+	r.client.ResumeFetchPartitions(byTopic(resume))
+	if r.client.PauseFetchPartitions(byTopic(pause)); isWaiting {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, fetchWait/2)
+		defer cancel()
+	}
+	began := time.Now()
+	defer func() { r.merge.waited += time.Since(began) }()
+	return r.client.PollRecords(ctx, pollRecords)
 }
 
 // noteGap takes the first offset that the broker still has.
@@ -111,7 +132,7 @@ func (r *reader) noteGap(p *partition, first int64) {
 func (r *reader) noteFailure(fetched kgo.FetchTopicPartition) error {
 	_, isLoss := errors.AsType[*kgo.ErrDataLoss](fetched.Err)
 	switch {
-	case isStop(fetched.Err):
+	case isStop(fetched.Err), fetched.Topic == "" && errors.Is(fetched.Err, context.DeadlineExceeded):
 	case isRefusal(fetched.Err) && !r.hasWorked:
 		return fmt.Errorf("the broker refuses: %w", fetched.Err)
 	case errors.Is(fetched.Err, kerr.UnknownTopicID):
@@ -128,10 +149,9 @@ func (r *reader) noteFailure(fetched kgo.FetchTopicPartition) error {
 // decodeSome returns a parcel of the first records, and the others.
 func (r *reader) decodeSome(ctx context.Context, polled []arrival) (next *parcel, rest []arrival, _ error) {
 	next, r.notes = &parcel{Batch: r.notes}, bridge.Batch{}
-	const restOfLine = 32
 	for bytes := 0; len(polled) > 0 && bytes < bridge.BatchBytes; polled = polled[1:] {
 		a := &polled[0]
-		if bytes += len(a.Key) + len(a.Value) + restOfLine; !a.Attrs.IsControl() {
+		if bytes += sizeOf(a.Record); !a.Attrs.IsControl() {
 			l := r.laneOf(a)
 			l.records = append(l.records, a)
 		}
