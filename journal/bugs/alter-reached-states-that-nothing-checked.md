@@ -22,7 +22,7 @@ Ids for checks would have needed cluster version 8. Positions do as well, since 
 
 | Tables | Before, ms | After, ms |
 | --- | --- | --- |
-| 10 | 0.50 to 0.70 | 0.87 to 1.20 |
-| 5,000 | 96 to 144 | 211 to 271 |
+| 10 | 0.45 to 0.69 | 0.83 to 0.94 |
+| 5,000 | 98 to 133 | 159 to 179 |
 
-A query by key took 5.3 to 6.2 µs before, and 5.5 to 7.0 after.
+The last was 211 to 271 while the comparison sorted all names first. A query by key took 5.5 to 6.6 µs before, and 5.3 to 6.9 after.

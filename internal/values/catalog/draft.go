@@ -55,8 +55,14 @@ func distinct(names []string) []string { return slices.Compact(slices.Sorted(sli
 
 // Relations lists the tables and views that the draft adds, changes or drops.
 func (d Draft) Relations() []string {
-	names := distinct(append(namesOf(d.Base.Tables, d.Edited.Tables), namesOf(d.Base.Views, d.Edited.Views)...))
-	return slices.DeleteFunc(names, func(name string) bool { return reflect.DeepEqual(d.Base.relation(name), d.Edited.relation(name)) })
+	names := slices.Concat(namesOf(d.Base.Tables), namesOf(d.Base.Views))
+	names = slices.DeleteFunc(names, func(name string) bool { return reflect.DeepEqual(d.Base.relation(name), d.Edited.relation(name)) })
+	for _, name := range slices.Concat(namesOf(d.Edited.Tables), namesOf(d.Edited.Views)) {
+		if d.Base.Tables[name] == nil && d.Base.Views[name] == nil {
+			names = append(names, name)
+		}
+	}
+	return distinct(names)
 }
 
 // FormerName returns the name that one of the edited catalog's tables or views has in the base, if it was renamed, or else its own.
