@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -175,15 +176,16 @@ func TestNoErrorTellsOfARowThatAGrantedViewLeavesOut(t *testing.T) {
 	} {
 		_, admin, contractor := withContractor(t, recipesOfTwoSites+"CREATE VIEW v AS "+view+"; CREATE VIEW above AS TABLE v; GRANT SELECT ON v TO contractor")
 		for query, want := range map[string]string{
-			"SELECT id FROM v WHERE formula::int > 0":                                              "1",
-			"SELECT id FROM above WHERE formula::int > 0":                                          "1",
-			"SELECT id FROM v WHERE formula = '7'":                                                 "1",
-			"SELECT id FROM v WHERE formula = 'secret' AND id = 1 / (length(user) - 10)":           "",
-			"SELECT id FROM v WHERE formula LIKE 'secre\\'":                                        "",
-			"SELECT id FROM v JOIN (VALUES (7)) x (n) ON formula::int = n":                         "1",
-			"SELECT sum(formula::int) FROM v":                                                      "7",
-			"WITH w AS (TABLE v) SELECT a.id FROM w a, w b WHERE a.formula::int = b.formula::int":  "1",
-			"SELECT n FROM (VALUES (7)) x (n) WHERE EXISTS (SELECT FROM v WHERE formula::int = n)": "7",
+			"SELECT id FROM v WHERE formula::int > 0":                                                                "1",
+			"SELECT id FROM above WHERE formula::int > 0":                                                            "1",
+			"SELECT id FROM v WHERE formula = '7'":                                                                   "1",
+			"SELECT id FROM v WHERE formula = 'secret' AND id = 1 / (length(user) - 10)":                             "",
+			"SELECT id FROM v WHERE formula LIKE 'secre\\'":                                                          "",
+			"SELECT id FROM v JOIN (VALUES (7)) x (n) ON formula::int = n":                                           "1",
+			"SELECT n FROM (VALUES (7), (8)) x (n), LATERAL (SELECT FROM v WHERE formula = (n + 0)::text LIMIT 1) l": "7",
+			"SELECT sum(formula::int) FROM v":                                                                        "7",
+			"WITH w AS (TABLE v) SELECT a.id FROM w a, w b WHERE a.formula::int = b.formula::int":                    "1",
+			"SELECT n FROM (VALUES (7)) x (n) WHERE EXISTS (SELECT FROM v WHERE formula::int = n)":                   "7",
 		} {
 			// The plan of someone who needs no barrier is in the cache.
 			_, _ = admin.Run(query)
@@ -195,15 +197,46 @@ func TestNoErrorTellsOfARowThatAGrantedViewLeavesOut(t *testing.T) {
 	}
 }
 
-func TestAGrantedViewStillReadsOnlyWhatIsAskedForAndSumsAtTheReplicas(t *testing.T) {
+func TestAGrantedViewStillReadsOnlyWhatIsAskedFor(t *testing.T) {
+	_, admin, contractor := withContractor(t, recipesOfTwoSites+`CREATE INDEX ON recipes (formula);
+		CREATE VIEW v AS SELECT r.*, formula FROM readings r JOIN recipes USING (device) WHERE site = 'berlin';
+		CREATE VIEW own AS SELECT * FROM recipes WHERE site = 'berlin'; GRANT SELECT ON v, own TO contractor`)
+	readingsOf := func(s *sqltest.Session, query string) string {
+		return regexp.MustCompile(`\w+ readings`).FindString(s.Must("EXPLAIN " + query).String())
+	}
+	for query, step := range map[string]string{
+		"SELECT formula, sum(value) FROM v WHERE line = 'l' AND ts > now() - interval '100 years' GROUP BY 1": "readings where line = $1 AND ts >",
+		"SELECT time_bucket('1 h', ts), avg(value) FROM v GROUP BY 1":                                         "=> Aggregate",
+		"SELECT count(*) FROM v WHERE ts::date < current_date + 1":                                            "readings where",
+		"SELECT count(*) FROM v WHERE ts > (SELECT max(ts) FROM readings) - interval '1 min'":                 "readings where ts >",
+		"SELECT max(ts) FROM v": "=> Aggregate",
+	} {
+		expect(t, contractor, query, admin.Must(query).String())
+		if explained := contractor.Must("EXPLAIN " + query).String(); !strings.Contains(explained, step) || readingsOf(contractor, query) != readingsOf(admin, query) && !strings.Contains(query, "WHERE") {
+			t.Errorf("%s lacks %q, or reads otherwise than an admin's:\n%s", query, step, explained)
+		}
+	}
+	expect(t, contractor, "SELECT id FROM own WHERE formula IN ('7', 'secret')", "1")
+	if explained := contractor.Must("EXPLAIN SELECT FROM own WHERE formula = 'secret'").String(); strings.Contains(explained, "rows=") {
+		t.Errorf("the plan counts hidden rows:\n%s", explained)
+	}
+}
+
+func TestNoFailingOperandOrAggregateTellsThatAHiddenRowMatches(t *testing.T) {
 	_, _, contractor := withContractor(t, recipesOfTwoSites+
-		"CREATE VIEW v AS SELECT r.*, formula FROM readings r JOIN recipes USING (device) WHERE site = 'berlin'; GRANT SELECT ON v TO contractor")
-	const query = "SELECT formula, sum(value) FROM v WHERE line = 'l' AND sensor = 's' AND ts > now() - interval '100 years' GROUP BY 1"
-	expect(t, contractor, query, "7|1")
-	explained := contractor.Must("EXPLAIN " + query).String()
-	for _, step := range []string{"=> Aggregate sum(value)", "Scan readings where line = $1 AND sensor = $2 AND ts >"} {
-		if !strings.Contains(explained, step) {
-			t.Errorf("the plan lacks %q:\n%s", step, explained)
+		"CREATE VIEW v AS SELECT r.*, formula FROM readings r JOIN recipes USING (device) JOIN sites USING (site, plant); GRANT SELECT ON v TO contractor")
+	for _, query := range []string{
+		"SELECT count(*) FROM v WHERE %s AND ts > now() - interval '300000 years'",
+		"SELECT count(*) FROM v WHERE %s AND ts::date = current_date + 2147483647",
+		"SELECT count(*) FROM v WHERE %s AND ts > (SELECT ts FROM readings)",
+		"SELECT sum(1 / (value - value)) FROM v WHERE %s",
+		"SELECT time_bucket('0 s', ts), count(*) FROM v WHERE %s GROUP BY 1",
+	} {
+		for matches, misses := range map[string]string{"formula = 'secret'": "formula = 'absent'", "device = 'd2'": "device = 'd3'"} {
+			_, hidden := contractor.Run(fmt.Sprintf(query, matches))
+			if _, absent := contractor.Run(fmt.Sprintf(query, misses)); fmt.Sprint(hidden) != fmt.Sprint(absent) {
+				t.Errorf("%s gives %v with %s, and %v with %s", query, hidden, matches, absent, misses)
+			}
 		}
 	}
 }

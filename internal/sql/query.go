@@ -215,10 +215,15 @@ func (p *planner) planExplain(node *pg.ExplainStmt) error {
 		return sqlstate.NotSupported("EXPLAIN of shoal.changes")
 	}
 	p.run = func(x *execution) (tag string, err error) {
-		if err := x.checkCountsShown(); analyze && err != nil {
-			return "", err
+		explained := query
+		if hidden := x.checkCountsShown(); hidden != nil && analyze {
+			return "", hidden
+		} else if hidden != nil {
+			// The lines about indexes count rows too, and whether one is used depends on that.
+			explained = newProgram(query.logical)
+			explained.narrowed = nil
 		}
-		compiled, env, indexes, err := x.runnable(query)
+		compiled, env, indexes, err := x.runnable(explained)
 		if err != nil {
 			return "", err
 		}

@@ -99,9 +99,13 @@ func TestWhatAnEarlierReleaseLeftBrokenHoldsUpNoDefinition(t *testing.T) {
 	s.Must("CREATE VIEW v AS SELECT plant FROM t")
 	_ = c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
 		c.Tables["t"].Rules.Checks = []catalog.Check{{Name: "c", Condition: "done + days::bigint > done", Columns: []int{3, 4}}}
+		c.Tables["equipment"].Rules.KeyName = "t_pkey"
 		c.Views["v"].Query = "SELECT plant FROM t GROUP BY line"
 		return nil
 	})
+	if warnings := s.Must("REINDEX DATABASE").Notices; len(warnings) != 1 || !strings.Contains(warnings[0], `"c" of relation "t" does not work`) {
+		t.Errorf("REINDEX said %q", warnings)
+	}
 	s.Must("ALTER TABLE t ADD note text; COMMENT ON VIEW v IS 'broken'; ALTER VIEW v RENAME TO w; DROP VIEW w; ALTER TABLE t RENAME TO u")
 	expectFailure(t, s, "ALTER TABLE u RENAME plant TO site", pgerrcode.FeatureNotSupported)
 	s.Must("ALTER TABLE u DROP CONSTRAINT c; INSERT INTO u VALUES ('p', 'l', 'd')")
@@ -149,6 +153,15 @@ func TestAPrimaryKeyKeepsItsNameWhenItsTableIsRenamed(t *testing.T) {
 	s.Must("CREATE TABLE job (id int PRIMARY KEY); ALTER TABLE job RENAME TO task; CREATE TABLE job (LIKE task INCLUDING ALL)")
 	expect(t, s, "SELECT tablename, indexname FROM pg_indexes WHERE tablename IN ('job', 'task') ORDER BY 1", "job|job_pkey1\ntask|job_pkey")
 	s.Must("INSERT INTO task VALUES (1) ON CONFLICT ON CONSTRAINT job_pkey DO NOTHING; ALTER TABLE task DROP CONSTRAINT job_pkey")
+}
+
+func TestARestoreNamesAKeyWhoseUsualNameIsTaken(t *testing.T) {
+	for _, name := range []string{"job_pkey1", "other"} {
+		s := sqltest.New(t).Session(t)
+		s.Must("CREATE TABLE job (id int PRIMARY KEY); ALTER TABLE job RENAME TO task; SELECT shoal.join_restore()")
+		s.Must("CREATE TABLE job (id int PRIMARY KEY); ALTER TABLE job RENAME CONSTRAINT job_pkey TO " + name)
+		expect(t, s, "SELECT indexname FROM pg_indexes WHERE tablename = 'job'", name)
+	}
 }
 
 func TestNoDefinitionReadsTheRowsOfAHalfRestoredTable(t *testing.T) {

@@ -192,7 +192,8 @@ func finalize(t *testing.T, c *sqltest.Cluster) (notes string) {
 
 func TestAnOldViewOfMonthsComesToAgreeWithItsAuthorsText(t *testing.T) {
 	for _, origin := range []string{"'America/Chicago', origin => '2026-01-01'", "'Europe/Berlin', origin => '2026-01-15 06:00'",
-		"'America/Chicago', origin => '2026-01-01Z'", "'Asia/Tokyo', origin => '2026-02-10'", "origin => '2026-01-15'"} {
+		"'America/Chicago', origin => '2026-01-01Z'", "'Asia/Tokyo', origin => '2026-02-10'", "origin => '2026-01-15'",
+		"'Europe/Berlin', origin => '2025-12-31 23:00:00+00'", "'America/Chicago', origin => '2026-01-01 06:00:00+00'"} {
 		c := sqltest.New(t)
 		s := c.Session(t)
 		setClusterVersion(t, c, version.V6)

@@ -56,14 +56,25 @@ func TestAMigrationIsSeenWholeOrNotAtAllAtEveryStepOfItsCommit(t *testing.T) {
 }
 
 func TestAMigrationWhoseNodeDiedCanBeRunAgain(t *testing.T) {
-	const migration = "BEGIN; ALTER TABLE jobs ADD cost int NOT NULL DEFAULT 5; UPDATE jobs SET cost = 80 WHERE id = 1"
+	for _, then := range []string{"", "ALTER TABLE jobs ALTER cost DROP DEFAULT", "ALTER TABLE jobs ALTER cost SET DEFAULT 6"} {
+		runAgain(t, "BEGIN; ALTER TABLE jobs ADD cost int NOT NULL DEFAULT 5, ADD tags text[] DEFAULT ARRAY['it''s']; "+then+"; UPDATE jobs SET cost = 80 WHERE id = 1")
+	}
+}
+
+// runAgain has another session add a row at each step of a migration's commit, and another after its node has died there.
+func runAgain(t *testing.T, migration string) {
 	for died, writes := true, 1; died; writes++ {
 		onFakeClock(t, func(t *testing.T) {
 			c := sqltest.New(t)
 			s, other := c.Session(t), c.Session(t)
 			s.Must("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1)")
 			s.Must(migration)
-			died = commitUpTo(c, s, writes, func() { other.Must("INSERT INTO jobs (id) VALUES (2)") })
+			hadNoColumn := false
+			died = commitUpTo(c, s, writes, func() {
+				if hadNoColumn = len(other.Must("TABLE jobs").Columns) == 1; hadNoColumn {
+					other.Must("INSERT INTO jobs VALUES (2)")
+				}
+			})
 			c.BeforeWrite = nil
 			for key := range c.Catalog().Pending {
 				if err := c.Engine.Settle(t.Context(), key); err != nil {
@@ -71,10 +82,13 @@ func TestAMigrationWhoseNodeDiedCanBeRunAgain(t *testing.T) {
 				}
 			}
 			if len(other.Must("TABLE jobs").Columns) == 1 {
+				other.Must("INSERT INTO jobs VALUES (3); DELETE FROM jobs WHERE id = 3")
 				other.Must(migration + "; COMMIT")
 			}
-			other.Must("INSERT INTO jobs (id) VALUES (2) ON CONFLICT DO NOTHING")
-			expect(t, other, "TABLE jobs ORDER BY id", "1|80\n2|5")
+			if hadNoColumn {
+				expect(t, other, "SELECT * FROM jobs WHERE id = 2", "2|5|{it's}")
+			}
+			expect(t, other, "SELECT * FROM jobs WHERE id = 1", "1|80|{it's}")
 		})
 	}
 }

@@ -7,7 +7,8 @@ Found by a model that tested 0.6.0 (D803, D814).
 **Cause.** Rows commit in one step and definitions in the next, and a snapshot could fall between. New columns were stored a step before the rows, and never taken back.
 
 **Fix.** The commit writes a receipt with its rows. A reader whose snapshot has a pending commit that redefines something it uses looks the receipt up at that snapshot. If it is there, the reader waits for the definitions, stores them itself after 0.2 s, and takes another snapshot. Refreshed views do the same.
-New columns are stored as hidden, and stay so if the commit fails, like dropped ones. They keep their defaults meanwhile, since others' rows need them.
+New columns are stored as hidden, and stay so if the commit fails, like dropped ones. Their default meanwhile is the value of the older rows, as a literal.
+The first version kept the migration's own default. A reviewer dropped that after adding a `NOT NULL` column, as Django does, and the failed commit left a table that took no row.
 
 | Option | Verdict |
 | --- | --- |

@@ -9,6 +9,8 @@ Found by a model that tested 0.6.0 (K811, B817).
 **Fix.** [The earlier decision](../revised-functions.md) was that the author's text could not be had back. It can: a fixed time is always spelled in full, with the offset of the zone that it was read in, so dropping the offset gives what was written.
 Finalizing to version 8 does that to old views of months, and to roll-ups that have frozen nothing, and they then use the present function. A restore does it to a plain view. Other widths were never wrong, so they stay where 0.5.0 had them. Finalizing names each view that it concerns.
 An author who wrote exactly `2026-01-01 00:00:00+00` cannot be told from one who wrote the date. Their months now start at local midnight, as they did in 0.5.0 in the zones east of UTC.
+The first version also dropped the offset of `2025-12-31 23:00:00+00` for Berlin, and a reviewer saw right months go wrong. An instant that starts a month in the bucket's zone now stays as it is.
+An origin with a cast to `timestamptz`, or another spelling of an offset, means that instant, as the same text does today. So such months can move, and finalizing says to check them.
 
 **What stays.** A roll-up with frozen parts keeps its buckets. A part cannot be cut at another day, and its readings are gone. Each of its rows is right for the bucket that it names.
 

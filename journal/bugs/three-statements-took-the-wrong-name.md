@@ -13,3 +13,5 @@ Two tables that have swapped names each have the other's usual name for their ke
 Two smaller differences from PostgreSQL went with these. The parts of an `ALTER TABLE` ran as written, and now run in its passes (`TestThePartsOfAnAlterTableRunInPostgreSQLsOrder`).
 A portal `FOR UPDATE` started at its first fetch, and now at its `Bind` (N932, found by a model that tested the fixes; `TestAPortalForUpdateHasTheRowsOfItsBind`).
 The same tester found that `DECLARE` was refused in a message of several statements, and that a failed `BEGIN` left a failed block (`TestACursorLastsForTheRestOfItsMessage`, `TestABeginThatFailsOpensNoBlock`).
+
+A reviewer found two faults in the naming of keys. A restore renamed a key by a usual name that the new table had not got, and a rename clashed with a name that 0.6.0 had given twice (`TestARestoreNamesAKeyWhoseUsualNameIsTaken`, `TestWhatAnEarlierReleaseLeftBrokenHoldsUpNoDefinition`).

@@ -7,6 +7,7 @@ import (
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 // Release 0.5.0 read an origin in the session's zone, and kept it with that zone's offset. Midnight of the first was then
@@ -25,10 +26,28 @@ func WithWrittenOrigins(c *catalog.Catalog, view *catalog.View) (query string, e
 		if !isString || !hasMonths || f.Argument("timezone") < 0 || len(b.views) > 1 {
 			return
 		}
-		if found := fixedTime.FindStringSubmatch(origin.Value.Text()); found != nil {
+		if found := fixedTime.FindStringSubmatch(origin.Value.Text()); found != nil && !startsMonth(origin.Value.Text(), args[f.Argument("timezone")]) {
 			values[origin.at] = found[1]
 		}
 	}
 	b.expandView(view)
 	return parse.WithStrings(view.Query, values)
 }
+
+// startsMonth reports whether an instant is midnight of the first in a zone. Its author then meant just that, however it was written.
+func startsMonth(instant string, zoneName plan.Expr) bool {
+	var name types.Value
+	switch zoneName := zoneName.(type) {
+	case *pending:
+		name = zoneName.Value
+	case plan.Const:
+		name = zoneName.Value
+	default:
+		return false
+	}
+	zone, unknown := types.LoadZone(name.Text())
+	at, malformed := types.ParseText(types.Timestamptz, instant, nil)
+	return unknown == nil && malformed == nil && firstMidnight.MatchString(types.Format(types.Timestamptz, at, zone))
+}
+
+var firstMidnight = regexp.MustCompile(`^\d+-\d\d-01 00:00:00[+-]`)

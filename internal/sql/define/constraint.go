@@ -248,6 +248,12 @@ func (e *editor) dropConstraint(table *catalog.Table, command *pg.AlterTableCmd)
 }
 
 func (e *editor) renameConstraint(table *catalog.Table, old, name string) error {
+	if e.Source.Restored && old == table.UsualKeyName() && !table.HasConstraint(old) && !table.HasHiddenKey() {
+		// A backup knows a key by its usual name, which was taken when the table was made again.
+		if old = table.KeyName(); old == name {
+			return nil
+		}
+	}
 	switch {
 	case !table.HasConstraint(old):
 		return errNoConstraint(table, old)

@@ -29,7 +29,8 @@ func ReviseOldViews(c *catalog.Catalog) {
 			c.Note("upgrade", "%s was made by release %s or earlier, and keeps that one's origins or letters, so the same query can give other rows; "+
 				"make it again to change that", name, catalog.UnrevisedRelease)
 		case bind.KeepsOldFunctions(before, before.Views[name]):
-			c.Note("upgrade", "%s was made by release %s or earlier, and now gives the same rows as its query", name, catalog.UnrevisedRelease)
+			c.Note("upgrade", "%s was made by release %s or earlier, and its months now start at their origin, on the clock of their zone; "+
+				"if that was written with an offset, check it in pg_views", name, catalog.UnrevisedRelease)
 		}
 	}
 }

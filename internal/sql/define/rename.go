@@ -90,7 +90,9 @@ func (e *editor) renameViewColumn(view *catalog.View, old, name string) error {
 func (e *editor) renameTable(table *catalog.Table, name string) error {
 	e.catalog.Adopt(table, e.Now())
 	ownLength, keyName := len(table.Name), table.KeyName()
-	keepsKeyName := e.storesKeyName(table) && !table.HasHiddenKey() && len(keyName) <= catalog.MaxNameBytes
+	// An earlier release may have given another index the same name.
+	isOwn := len(keyName) <= catalog.MaxNameBytes && !e.isTakenBesideKeyOf(table, keyName)
+	keepsKeyName := e.storesKeyName(table) && !table.HasHiddenKey() && isOwn
 	for _, member := range e.catalog.Family(table) {
 		next := member.Name[:len(member.Name)-ownLength] + name
 		if len(next) > catalog.MaxNameBytes {

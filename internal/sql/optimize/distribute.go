@@ -152,7 +152,7 @@ func (p placer) place(n plan.Node) placed {
 		return p.join(n)
 	case *plan.Limit:
 		if n.IsBarrier() {
-			// No condition moves from here on.
+			// Nothing moves below it from here on.
 			return p.place(n.Input)
 		}
 		return p.limit(n)

@@ -74,6 +74,9 @@ func (o *optimizer) chooseReads(root plan.Node) plan.Node {
 	root = o.everywhere(root, o.simplifyAggregate)
 	root = o.everywhere(flatten(root), decorrelate)
 	root = o.everywhere(prune(o.push(root, nil)), func(n plan.Node) plan.Node { return o.narrowByOuterRows(o.narrowWith(n)) })
+	if o.metBarrier {
+		root = o.liftBarriers(root)
+	}
 	root = o.everywhere(root, o.chooseScan)
 	return o.everywhere(root, func(n plan.Node) plan.Node { return o.readLess(o.useKeys(n)) })
 }
@@ -91,6 +94,8 @@ type optimizer struct {
 	// readsRollups says that a scan of one has been chosen.
 	readsRollups    bool
 	readsSmallTable bool
+	// metBarrier says that the plan has one, and testsHiddenRows that a condition has passed it which may reach a small table.
+	metBarrier, testsHiddenRows bool
 }
 
 func (o *optimizer) newColumn(t types.Type) plan.Column {

@@ -83,10 +83,11 @@ func optionalBounds(or *plan.Or, scan *plan.ReadingScan) (bounds plan.Expr) {
 
 // switchedBound returns a bound on a time that lies at infinity if any of the switches holds.
 func switchedBound(bound *plan.Compare, switches []plan.Expr) plan.Expr {
-	open := plan.Const{Value: types.NewTimestamp(types.Infinity), Type: bound.Left.ResultType()}
+	open, end := plan.Const{Type: bound.Left.ResultType()}, "infinity"
 	if bound.Op >= plan.Greater {
-		open.Value = types.NewTimestamp(types.MinusInfinity)
+		end = "-infinity"
 	}
+	open.Value, _ = types.ParseText(open.Type, end, nil) // Every date and timestamp has those.
 	edge := &plan.Case{Whens: []plan.When{{Condition: &plan.Or{Args: switches}, Result: open}}, Else: bound.Right}
 	return &plan.Compare{Op: bound.Op, Left: bound.Left, Right: edge}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/sql/bind"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -14,15 +15,27 @@ import (
 // A recovery can bring that about, by losing a parent and not its child, or an update and not the constraint that followed.
 func (k *Keeper) Breaches(table *catalog.Table) (found []*sqlstate.Error, _ error) {
 	note := func(err error) error {
-		if err != nil && pgerrcode.IsIntegrityConstraintViolation(sqlstate.From(err).Code) {
+		switch {
+		case err == nil:
+		case pgerrcode.IsIntegrityConstraintViolation(sqlstate.From(err).Code):
 			found = append(found, sqlstate.From(err))
+			return nil
+		case pgerrcode.IsDataException(sqlstate.From(err).Code):
+			found = append(found, sqlstate.Errorf(sqlstate.From(err).Code, "a check of relation %q fails on some row: %v", table.Name, err))
 			return nil
 		}
 		return err
 	}
 	var demands []Demands
-	for i := range table.Rules.Checks {
-		demands = append(demands, Demands{Table: table, checks: table.Rules.Checks[i : i+1]})
+	for i, check := range table.Rules.Checks {
+		one := table.Rules.Checks[i : i+1]
+		if _, err := bind.Breaches(k.Catalog, table, one, nil, true); err != nil {
+			// An earlier release has left it so.
+			cause := sqlstate.From(err)
+			found = append(found, sqlstate.Errorf(cause.Code, "constraint %q of relation %q does not work: %s", check.Name, table.Name, cause.Message))
+		} else {
+			demands = append(demands, Demands{Table: table, checks: one})
+		}
 	}
 	for at, c := range table.Columns {
 		if c.NotNull && !slices.Contains(table.PrimaryKey, at) {

@@ -75,6 +75,11 @@ func (n *Narrowed) rewrite(node plan.Node, above choices) plan.Node {
 		if below = above; node.Kind == plan.InnerJoin {
 			below = above.with(node.On)
 		}
+	case *plan.Limit:
+		// The values are worked out before any row is read, and no error of theirs is raised.
+		if node.IsBarrier() {
+			below = above
+		}
 	case *plan.Project:
 		below = choices{}
 		for _, p := range node.Columns {

@@ -5,6 +5,9 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
+
+	"shoal/internal/values/types"
 )
 
 // FirstPrivateID is where the ids start that a transaction gives out before it commits. No stored data has one.
@@ -389,11 +392,16 @@ func (d Draft) Needed(widened, chosen []TableID, hasReadings bool) (needed Chang
 }
 
 // withAdded returns a table's stored columns and some more, which are hidden until the commit has ended.
-// Others' rows meanwhile get their defaults there, as the older rows do.
+// Others' rows get there what the older rows have, meanwhile and if the commit fails.
 func withAdded(stored, added []Column) []Column {
 	all := slices.Clone(stored)
 	for _, c := range added {
-		c.Hidden, c.NotNull = true, c.NotNull && !c.Missing.IsNull()
+		c.Hidden, c.Default = true, ""
+		if c.Missing.IsNull() {
+			c.NotNull = false
+		} else {
+			c.Default = "'" + strings.ReplaceAll(types.Format(c.Type, c.Missing, nil), "'", "''") + "'"
+		}
 		all = append(all, c)
 	}
 	return all

@@ -151,21 +151,7 @@ func (c *Catalog) EndPending(key uint64, commits bool, now int64) bool {
 	for _, next := range c.newTables(p) {
 		delete(c.Retentions, next.Table.ID)
 	}
-	for name := range p.Changes.Relations {
-		c.dropAdded(name)
-	}
 	return true
-}
-
-// dropAdded leaves the columns that a failed commit has stored as hidden like any that were dropped. Others' rows may have values there.
-func (c *Catalog) dropAdded(name string) {
-	table := c.Tables[name]
-	for i := 0; table != nil && i < len(table.Columns); i++ {
-		if column := table.Columns[i]; column.Hidden && column.Default != "" {
-			table.Columns = slices.Clone(table.Columns)
-			table.Columns[i].Default, table.Columns[i].NotNull = "", false
-		}
-	}
 }
 
 func (c *Catalog) pendingTable(id TableID) *Table {
