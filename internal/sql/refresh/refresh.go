@@ -319,8 +319,9 @@ func (v *viewRefresher) saveFailure(ctx context.Context, failure error) error {
 	return failure
 }
 
-func (v *viewRefresher) grow(held *memory.Reservation, bytes int) error {
-	if v.room != nil && !v.room.cover(held.Bytes()+int64(bytes)) {
+// grow reserves some bytes, which take a weight of the room.
+func (v *viewRefresher) grow(held *memory.Reservation, bytes, weight int) error {
+	if v.room != nil && !v.room.cover(int64(weight)) {
 		return errCrowded
 	}
 	return held.Grow(int64(bytes))
@@ -344,7 +345,7 @@ func (v *viewRefresher) difference(ctx context.Context, held *memory.Reservation
 		var id rowID
 		id.device, id.key = table.Key(row)
 		stored[id] = true
-		return v.grow(held, rowBytes)
+		return v.grow(held, rowBytes, rowBytes)
 	})
 	if err != nil {
 		return nil, 0, err
@@ -360,7 +361,7 @@ func (v *viewRefresher) difference(ctx context.Context, held *memory.Reservation
 		sum := sha256.Sum256(encoded)
 		short := digest(sum[:])
 		repeats[short]++
-		row := append(slices.Clip(values), types.NewText(string(binary.AppendUvarint(short[:], repeats[short]))))
+		row := append(append(make([]types.Value, 0, len(values)+1), values...), types.NewText(string(binary.AppendUvarint(short[:], repeats[short]))))
 		if err := table.CheckRow(row, nil); err != nil {
 			return err
 		}
@@ -370,7 +371,8 @@ func (v *viewRefresher) difference(ctx context.Context, held *memory.Reservation
 			return nil
 		}
 		changes = append(changes, backend.Mutation{Table: table.ID, Device: id.device, RowKey: id.key, New: row, Blind: true})
-		return v.grow(held, rowBytes+types.RowFootprint(row))
+		size := rowBytes + types.RowFootprint(row)
+		return v.grow(held, size, commitWeight*size)
 	})
 	for id := range stored {
 		changes = append(changes, backend.Mutation{Table: table.ID, Device: id.device, RowKey: id.key, Old: []types.Value{}, Seen: v.snapshot.Stamp, Blind: true})

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"shoal/internal/system/memory"
+	"shoal/internal/system/wait"
 )
 
 // Large refreshes that all began at once would each grow until memory ran out, and none would end. So each first waits, in the order
@@ -18,6 +20,8 @@ const (
 	roomPercent = 10
 	// A refresh needs no room for its first freeBytes, so a small view waits for no other. It takes more in steps of that size.
 	freeBytes = 1 << 20
+	// commitWeight is about what a new row takes in all, as an intent, a notice and an entry of the feed, for each byte of its own.
+	commitWeight = 4
 )
 
 var errCrowded = errors.New("the refresh needs more room than others have left")
@@ -25,12 +29,13 @@ var errCrowded = errors.New("the refresh needs more room than others have left")
 // room is what a schedule's refreshes share.
 type room struct {
 	*semaphore.Weighted
-	size int64
+	size   int64
+	budget *memory.Budget
 }
 
 func newRoom(budget *memory.Budget) room {
 	size := budget.Share(roomPercent, math.MaxInt64/2)
-	return room{semaphore.NewWeighted(size), size}
+	return room{semaphore.NewWeighted(size), size, budget}
 }
 
 // claim is one view's use of the room.
@@ -47,10 +52,9 @@ func (c *claim) enter(ctx context.Context) error {
 	return c.room.Acquire(ctx, c.held)
 }
 
-// cover reports whether the refresh has room for so many bytes in all.
+// cover reports whether the refresh has room for so many bytes more.
 func (c *claim) cover(bytes int64) bool {
-	c.needed = min(max(bytes-freeBytes, 0), c.room.size)
-	for c.needed > c.held {
+	for c.needed += bytes; c.beyondFree() > c.held; {
 		step := min(freeBytes, c.room.size-c.held)
 		if !c.room.TryAcquire(step) {
 			return false
@@ -60,7 +64,16 @@ func (c *claim) cover(bytes int64) bool {
 	return true
 }
 
+func (c *claim) beyondFree() int64 { return min(max(c.needed-freeBytes, 0), c.room.size) }
+
 func (c *claim) hasAll() bool { return c.held == c.room.size }
+
+// settle keeps the room for up to some time, while the node's memory is crowded. A commit leaves its rows there until they have been saved.
+func (c *claim) settle(ctx context.Context, most time.Duration) {
+	const pause = 50 * time.Millisecond
+	for began := time.Now(); c.hasAll() && c.room.budget.Pressure() != memory.Roomy && time.Since(began) < most && wait.Sleep(ctx, pause); {
+	}
+}
 
 // leave takes the outcome of the refresh.
 func (c *claim) leave(err error) {
@@ -68,7 +81,7 @@ func (c *claim) leave(err error) {
 		c.room.Release(c.held)
 	}
 	const slack = 8
-	if c.wanted = min(c.needed+c.needed/slack, c.room.size); errors.Is(err, errCrowded) || memory.IsShortage(err) {
+	if c.wanted = min(c.beyondFree()+c.beyondFree()/slack, c.room.size); errors.Is(err, errCrowded) || memory.IsShortage(err) {
 		c.wanted = c.room.size
 	}
 }

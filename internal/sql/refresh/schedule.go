@@ -99,6 +99,7 @@ func (s *Schedule) repeat(ctx context.Context, t *turn, view *catalog.View, shar
 		began, task := wait.Uptime(), s.CPU.Start(ctx, User)
 		err := v.refresh(backend.Afresh(task), false)
 		task.Pause()
+		v.room.settle(ctx, wait.Uptime()-began)
 		if v.room.leave(err); errors.Is(err, errCrowded) {
 			continue
 		}
