@@ -126,12 +126,13 @@ func (s *scanner) run(ctx context.Context, spans []held) {
 		for i := range s.open {
 			spans[i] = s.open[i].held
 		}
+		met := s.intentsMet(err, blamed)
 		s.closeViews()
-		if intents, met := errors.AsType[*command.IntentError](err); met {
+		if len(met) > 0 {
 			if s.decisions == nil {
 				s.decisions = map[command.RequestID]command.Decision{}
 			}
-			err = s.server.config.Transactions.LookUp(ctx, intents.Requests, spans[blamed].span, s.query.Stamp, s.decisions)
+			err = s.server.config.Transactions.LookUp(ctx, met, s.query.Stamp, s.decisions)
 			if err == nil {
 				continue
 			}
@@ -142,6 +143,23 @@ func (s *scanner) run(ctx context.Context, spans []held) {
 		}
 		spans = slices.Delete(spans, blamed, blamed+1)
 	}
+}
+
+// intentsMet lists the requests that have ended a scan with some error. It may have gone on to further views after the blamed one.
+func (s *scanner) intentsMet(err error, blamed int) (met []txn.Blockage) {
+	for i := blamed; i < len(s.open); i++ {
+		if i > blamed {
+			err = s.open[i].err
+		}
+		intents, isMet := errors.AsType[*command.IntentError](err)
+		if !isMet && i == blamed {
+			return nil
+		}
+		for j := 0; isMet && j < len(intents.Requests); j++ {
+			met = append(met, txn.BlockedBy(intents.Requests[j], s.open[i].span))
+		}
+	}
+	return met
 }
 
 func (s *scanner) refuse(span keys.Span, lasting *sqlstate.Error) {

@@ -46,6 +46,7 @@ func (b *Blockers) Wait(ctx context.Context, co *Coordinator, own *command.Reque
 		return sqlstate.Errorf(sqlstate.Conflict, "gave up waiting for other transactions that change the same rows")
 	}
 	finished, pause := false, minPoll
+	var overdue []Blockage
 	for _, met := range blocked {
 		if met.ahead > 0 {
 			pause = max(pause, min(time.Duration(met.ahead)*minPoll, maxPoll))
@@ -68,15 +69,27 @@ func (b *Blockers) Wait(ctx context.Context, co *Coordinator, own *command.Reque
 			finished = finished || aborted
 			continue
 		}
-		if _, err := co.finish(ctx, met.request, met.span, met.rows); err != nil {
-			return err
-		}
-		finished = true
+		overdue = append(overdue, met)
+	}
+	if len(overdue) > 0 {
+		return co.finishAll(ctx, overdue)
 	}
 	if finished {
 		return nil
 	}
 	return sched.Sleep(ctx, co.scheduler, pause)
+}
+
+// finishAll ends requests whose coordinators are presumed dead. One may have left a part in every range.
+func (co *Coordinator) finishAll(ctx context.Context, all []Blockage) error {
+	finish := func(_, i int) error {
+		_, err := co.finish(ctx, all[i].request, all[i].span, all[i].rows)
+		return err
+	}
+	if len(all) == 1 {
+		return finish(0, 0)
+	}
+	return co.inParallel(len(all), maxLookUps, finish)
 }
 
 // pollAfter returns the pause before the next look at what has been waited for.

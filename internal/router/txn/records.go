@@ -113,20 +113,20 @@ func (co *Coordinator) verdict(ctx context.Context, request command.Request, pro
 	return verdict, err
 }
 
-// LookUp adds to decisions those of the requests whose intents a scan met in span, as of the scan's stamp.
+// LookUp adds to decisions those of the requests whose intents a scan met, as of the scan's stamp.
 // A request that had no record at a stamp which its anchor's range has closed can only commit above it.
-func (co *Coordinator) LookUp(ctx context.Context, requests []command.Request, span keys.Span, stamp topology.Stamp, decisions map[command.RequestID]command.Decision) error {
-	began, found := co.scheduler.Now(), make([]command.Decision, len(requests))
+func (co *Coordinator) LookUp(ctx context.Context, met []Blockage, stamp topology.Stamp, decisions map[command.RequestID]command.Decision) error {
+	began, found := co.scheduler.Now(), make([]command.Decision, len(met))
 	// A node that stops may leave hundreds pending, and each takes some rounds of a log.
-	err := co.inParallel(len(requests), maxLookUps, func(_, i int) (err error) {
-		found[i], err = co.lookUp(ctx, requests[i], span, stamp, began)
+	err := co.inParallel(len(met), maxLookUps, func(_, i int) (err error) {
+		found[i], err = co.lookUp(ctx, met[i].request, met[i].span, stamp, began)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	for i, request := range requests {
-		decisions[request.ID] = found[i]
+	for i := range met {
+		decisions[met[i].request.ID] = found[i]
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -192,13 +193,13 @@ func Execute(encoded, args []byte, views []scan.View, out []byte) ([]byte, error
 	}
 	narrow(views, e.table)
 	add, first := e.add, scan.Change{Stamp: e.from.stamp, Device: e.from.device, Key: e.from.key}
-	for _, view := range views {
-		err := eachLog(view, func(log scan.ChangeBatch) error {
+	err := eachView(views, func(view scan.View) error {
+		return eachLog(view, func(log scan.ChangeBatch) error {
 			return cmp.Or(e.findDoubts(log), log.ChangesFrom(e.table, e.from.stamp-1, first, add))
 		})
-		if err != nil {
-			return nil, err
-		}
+	})
+	if err != nil {
+		return nil, err
 	}
 	e.trim()
 	return e.appendResult(out), nil
@@ -207,6 +208,19 @@ func Execute(encoded, args []byte, views []scan.View, out []byte) ([]byte, error
 // narrow says what a read of a table's log needs of some views.
 func narrow(views []scan.View, table catalog.TableID) {
 	scan.Narrow(views, scan.TableScope{Table: table, Cutoff: noReadings})
+}
+
+// eachView returns the first error. It goes on after a view with undecided changes, so that a commit
+// which has left some in every range costs one more scan, and not one for each.
+func eachView(views []scan.View, read func(scan.View) error) (first error) {
+	for _, view := range views {
+		err := read(view)
+		first = cmp.Or(first, err)
+		if _, isUndecided := errors.AsType[*command.IntentError](err); err != nil && !isUndecided {
+			break
+		}
+	}
+	return first
 }
 
 func eachLog(view scan.View, visit func(scan.ChangeBatch) error) error {

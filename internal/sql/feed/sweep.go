@@ -98,7 +98,7 @@ func executeSweep(args []byte, views []scan.View, out []byte) ([]byte, error) {
 		return nil, err
 	}
 	narrow(views, s.table)
-	for _, view := range views {
+	err := eachView(views, func(view scan.View) error {
 		span := view.Span()
 		e := excerpt{table: s.table, byDevice: true, from: place{device: span.Start}, end: place{device: span.End}, room: s.room, readAt: s.after.ReadAt}
 		if span.Start == s.from.device {
@@ -107,11 +107,12 @@ func executeSweep(args []byte, views []scan.View, out []byte) ([]byte, error) {
 		if s.room <= 0 {
 			e.end = e.from
 		} else if err := s.fill(&e, view); err != nil {
-			return nil, err
+			return err
 		}
 		out, s.room = wire.AppendBytes(wire.AppendBytes(out, span.End), e.appendResult(nil)), s.room-e.bytes
-	}
-	return out, nil
+		return nil
+	})
+	return out, err
 }
 
 var errFull = errors.New("the excerpt has no more room")

@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
+	"shoal/internal/router/txn"
 	"shoal/internal/storage/command"
 	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
@@ -326,7 +327,11 @@ func TestAReaderSettlesManyInterruptedCommitsAtOnce(t *testing.T) {
 		d.expect("the lookup", func() error {
 			return d.call(d.bystander.server, func(ctx context.Context, r *router.Router) error {
 				now, err := r.ReadClock(ctx)
-				return errors.Join(err, r.LookUp(ctx, requests, keys.Point(deviceKey(5)), now.Stamp, decisions))
+				var met []txn.Blockage
+				for _, request := range requests {
+					met = append(met, txn.BlockedBy(request, keys.Point(deviceKey(5))))
+				}
+				return errors.Join(err, r.LookUp(ctx, met, now.Stamp, decisions))
 			})
 		})
 		if took := d.now - began; took > 100*time.Millisecond || len(decisions) != commits || len(d.ledger.Verdicts) < commits/2 {
