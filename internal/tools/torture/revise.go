@@ -206,7 +206,11 @@ func (r *revision) extend(ctx context.Context) {
 	b := r.batch(readings)
 	send := r.statement(ctx, b.insert)
 	if rand.IntN(2) == 0 {
-		send = func(n *node) error { return n.post(ctx, b.lines) }
+		post := (*node).post
+		if slices.ContainsFunc(readings, func(reading model.Reading) bool { return r.barred[reading.Position] }) {
+			post = (*node).refill
+		}
+		send = func(n *node) error { return post(n, ctx, b.lines) }
 	}
 	r.carryOut(ctx, "extensions", readings, send)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -120,8 +121,17 @@ func (n *node) post(ctx context.Context, body string) error {
 
 // postWith returns a missing table as a statement's error, since that 503 is an answer and must not pass for an outage.
 func (n *node) postWith(ctx context.Context, clients *client.Cluster, body string) error {
+	return n.postAs(ctx, clients, body, http.Header{})
+}
+
+// refill is post for readings whose times may just have been deleted. Only a deadline says that this is meant, and it never passes.
+func (n *node) refill(ctx context.Context, body string) error {
+	return n.postAs(ctx, n.arena.clients, body, http.Header{"X-Shoal-Deadline": {fmt.Sprint(math.MaxInt64)}})
+}
+
+func (n *node) postAs(ctx context.Context, clients *client.Cluster, body string, header http.Header) error {
 	return n.timed(ctx, "a post of readings", func(ctx context.Context) error {
-		err := clients.Post(ctx, n.index, []byte(body), false)
+		err := clients.PostWith(ctx, n.index, []byte(body), header)
 		reply, ok := errors.AsType[*client.StatusError](err)
 		if !ok || reply.Status != http.StatusServiceUnavailable {
 			return err

@@ -193,16 +193,23 @@ func (c *Cluster) Copy(ctx context.Context, node int, table string, rows []byte)
 
 // Post sends line protocol. Any status but 204 is a *StatusError.
 func (c *Cluster) Post(ctx context.Context, node int, body []byte, gzipped bool) error {
+	header := http.Header{}
+	if gzipped {
+		header.Set("Content-Encoding", "gzip")
+	}
+	return c.PostWith(ctx, node, body, header)
+}
+
+// PostWith is Post with some headers, which it may change.
+func (c *Cluster) PostWith(ctx context.Context, node int, body []byte, header http.Header) error {
 	// The transport may go on reading a body after the reply has come.
 	owned := bytes.NewReader(bytes.Clone(body))
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.Nodes[node].HTTPURL+"/api/v2/write", owned)
 	if err != nil {
 		return err
 	}
+	request.Header = header
 	request.Header.Set("Authorization", "Token "+c.Token)
-	if gzipped {
-		request.Header.Set("Content-Encoding", "gzip")
-	}
 	response, err := c.http.Do(request)
 	if err != nil {
 		return err

@@ -206,7 +206,8 @@ func (t *track) extend(ctx context.Context, w *traffic.Writer, old []point) {
 		added = append(added, t.fresh(w.Rand, slot))
 		slot += 1 + w.Rand.Int64N(2)
 	}
-	t.deliver(ctx, w, "append", slots{added[0].slot, slot}, slices.Concat(old, added), t.sender(ctx, w.Rand.IntN(traffic.ByBackfill), added))
+	way := [...]int{traffic.ByRefill, traffic.ByInsert, traffic.ByCopy}[w.Rand.IntN(traffic.ByBackfill)]
+	t.deliver(ctx, w, "append", slots{added[0].slot, slot}, slices.Concat(old, added), t.sender(ctx, way, added))
 }
 
 func (t *track) sender(ctx context.Context, way int, points []point) func(*traffic.Node, bool) (record.Outcome, error) {

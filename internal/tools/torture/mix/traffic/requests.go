@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -115,6 +116,8 @@ const (
 	ByInsert
 	ByCopy
 	ByBackfill
+	// ByRefill is a post with a deadline that never passes, which lets it fill times that have just been deleted.
+	ByRefill
 )
 
 // Store sends readings to the table @table or to its text companion. A reply that rejects some has the outcome saved.
@@ -126,7 +129,7 @@ func (r *Run) Store(ctx context.Context, what string, n *Node, way int, table st
 	}
 	for _, x := range readings {
 		switch way {
-		case ByPost:
+		case ByPost, ByRefill:
 			fmt.Fprintf(&body, "%s_%s,plant=%s,line=%s,device=%s %s=%s%s%[7]s %[9]d000\n",
 				r.Fleet, table, x.Plant, x.Line, strings.ReplaceAll(x.Device, " ", `\ `), x.Sensor, quote, x.Value, x.At.UnixMicro())
 		case ByInsert:
@@ -137,10 +140,15 @@ func (r *Run) Store(ctx context.Context, what string, n *Node, way int, table st
 	}
 	var res Result
 	switch way {
-	case ByPost:
+	case ByPost, ByRefill:
 		ctx, cancel := context.WithTimeout(ctx, timeLimit(ctx))
 		defer cancel()
-		status, _, err := r.Send(ctx, what, n, body.String())
+		var status int
+		if way == ByRefill {
+			status, _, err = r.SendBy(ctx, what, n, math.MaxInt64, body.String())
+		} else {
+			status, _, err = r.Send(ctx, what, n, body.String())
+		}
 		if err != nil && status != http.StatusBadRequest {
 			return record.Unknown, false, err
 		}
