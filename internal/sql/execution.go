@@ -446,11 +446,12 @@ func (x *execution) ChangeCatalog(edit func(*catalog.Catalog) error) error {
 
 // changeCatalog stores an edit, unless the statement has been given up or has lost a lock by the version that the edit follows.
 func (x *execution) changeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
-	return x.tidyCatalog(ctx, func(c *catalog.Catalog) error {
+	wanted := func() error { return x.session.checkWanted(ctx) }
+	return x.tidyCatalog(backend.WhileWanted(ctx, wanted), func(c *catalog.Catalog) error {
 		if err := edit(c); err != nil {
 			return err
 		}
-		return cmp.Or(x.session.author(nil).CheckClaims(c), x.session.checkWanted(ctx))
+		return cmp.Or(x.session.author(nil).CheckClaims(c), wanted())
 	})
 }
 

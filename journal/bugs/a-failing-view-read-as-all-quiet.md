@@ -13,6 +13,8 @@
 - A view keeps the zone of the session that made it.
 - A refresh waits for as much of a shared room as it last needed. One that outgrows what it can get starts again with all of it. Its first MiB is free, so small alarms wait for nothing.
 
+**What failed.** The room first counted only the rows that a refresh holds. Two commits of 100,000 rows then ran at once, and their intents and entries filled the node's memory, so 15 of 20 views were filled in 120 s. A new row now weighs four times its size, and a refresh that had all the room keeps it while memory is crowded.
+
 **Tests.** Those in `internal/sql/stale_views_test.go`.
 
 **Cost.** A node reads a view's state about every 5 s while it has readers, and that query starts with no guessed snapshot. A dashboard on a failing view shows an error where it showed old rows.

@@ -8,7 +8,7 @@
 
 **Fix.**
 
-- Every kind of statement passes one guard, unless `changesCluster` lists it as harmless. Functions pass it when they are called, and an edit of the catalog each time it is tried.
+- Every kind of statement passes one guard, unless `changesCluster` lists it as harmless. Functions pass it when they are called, and an edit of the catalog each time it is tried or sent again. Its wait goes on after a pause, so a deposed leader would have handed it to the new one.
 - A check leaves a gap, and the meta range has no clock with which to close it. So emptying a table of readings now locks it first, as every other removal does. No reading is acknowledged while the lock stands, and the last step fails once it has lapsed.
 - The command that decides a commit carries the stamp up to which the last look holds: 2,000 ahead, or 5,000 for a large commit. One that runs out starts again with a new look, and twice the time.
 - A deadline now also binds rows that follow their transaction's readings. A closed connection stops those only after 5 s, so that a client's leaving halves no prompt commit.
@@ -17,7 +17,7 @@
 
 **A wrong guess.** The first test expected a stalled commit to be refused on an idle range. It was stamped as of its start, which is right: nobody had read the range since.
 
-**What remains.** A definition that removes nothing can still land if its node stands still between the last look and the sending, and no other change of the catalog comes meanwhile.
+**What remains.** A definition that removes nothing can still land if its node stands still in the instant between the last look and the first sending, and no other change of the catalog comes meanwhile.
 
 **Tests.** `TestAStatementThatWasGivenUpChangesNothing`, `TestEveryKindOfStatementIsTriedAsGivenUp`, `TestNoReadingIsTakenBetweenATruncatesLastCheckAndItsEffect`, `TestRowsOfACommitThatStallsAfterItsLastLookAtItsSenderAreNotSaved`. Half of the simulation's commits have a guard.
 

@@ -44,3 +44,16 @@ func (a Author) CheckWantedNow(ctx context.Context, snapshot func(context.Contex
 	}
 	return a.CheckWanted(now.Stamp)
 }
+
+type wantedKey struct{}
+
+// WhileWanted returns a context whose change of the catalog is sent again only while a check passes.
+func WhileWanted(ctx context.Context, check func() error) context.Context {
+	return context.WithValue(ctx, wantedKey{}, check)
+}
+
+// IsGivenUp reports whether a context has such a check, which fails.
+func IsGivenUp(ctx context.Context) bool {
+	check, has := ctx.Value(wantedKey{}).(func() error)
+	return has && check() != nil
+}

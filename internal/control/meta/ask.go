@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shoal/internal/clock"
+	"shoal/internal/contract/backend"
 	"shoal/internal/network/transport"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/sqlstate"
@@ -57,7 +58,11 @@ func (c *Client) askWithin(ctx context.Context, limit time.Duration, r request) 
 	attempts := make(chan attempt)
 	var turn, silent []topology.NodeID // asked in this turn; asked and not heard from
 	inDoubt, turns := false, 0
-	for {
+	for hasAsked := false; ; hasAsked = true {
+		// A node that has stood still would otherwise hand a new leader what its client has given up.
+		if r.Command != nil && hasAsked && backend.IsGivenUp(ctx) {
+			return reply{}, errUnknown
+		}
 		pause := hedgeAfter << len(silent)
 		if node := c.nextReplica(topology.NodeID(first.Load()), turn, silent); node != 0 {
 			turn, silent = append(turn, node), append(silent, node)

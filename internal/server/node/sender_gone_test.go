@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -12,8 +14,12 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sys/unix"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/system/fault"
 	"shoal/internal/tests/tier"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 )
 
 // sendAndLeave lets a request arrive with the end of its stream, as a paused node finds one whose sender has given up.
@@ -116,4 +122,29 @@ func TestAStatementWhoseSenderHasLeftSavesNothing(t *testing.T) {
 		_ = taken.Conn.Close()
 		c.Await(0, "0", "SELECT count(*) FROM "+table)
 	}
+}
+
+func TestAChangeOfTheCatalogThatWasGivenUpIsNotSentAgain(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3)
+	c.AwaitReplication()
+	isCut, asked := false, 0
+	ctx := backend.WhileWanted(t.Context(), func() error {
+		asked++
+		return errors.New("its client has left")
+	})
+	c.Eventually(func(context.Context) error {
+		err := c.Node(0).Meta().ChangeCatalog(ctx, func(*catalog.Catalog) error {
+			c.SetFaults(0, fault.Plan{Isolate: true})
+			isCut = true
+			return nil
+		})
+		if !isCut {
+			return err
+		}
+		if !sqlstate.Is(err, sqlstate.OutcomeUnknown) || asked != 1 {
+			t.Errorf("it gave %v, after %d looks at its client", err, asked)
+		}
+		return nil
+	})
 }

@@ -99,15 +99,16 @@ func (v *saver) save(ctx context.Context) error {
 
 // changeCatalog stores an edit, if the session may still do all that its transaction did, and still wants to.
 func (v *saver) changeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	wanted := func() error { return v.by.CheckWantedNow(ctx, v.Reader.Snapshot) }
 	return AwaitClaims(ctx, func() error {
-		return v.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		return v.Schema.ChangeCatalog(backend.WhileWanted(ctx, wanted), func(c *catalog.Catalog) error {
 			if err := cmp.Or(v.session.Authorize(c), backend.CheckTables(c, v.Writes.Tables...), CheckUnclaimed(c, v.Pending.Holder(), v.draft)); err != nil {
 				return err
 			}
 			if err := edit(c); err != nil {
 				return err
 			}
-			return cmp.Or(v.by.CheckClaims(c), v.by.CheckWantedNow(ctx, v.Reader.Snapshot))
+			return cmp.Or(v.by.CheckClaims(c), wanted())
 		})
 	})
 }
