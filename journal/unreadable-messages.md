@@ -31,4 +31,5 @@ A node now lists the numbers of a post's malformed lines. One of 0.6.0 does not,
 ## What it costs
 
 A stream whose every message has a part that is no reading, such as an array, is stored a second time as text until `--ignore` names that key.
-A message of over 96 MiB is still only noted.
+A string of over 64 KiB makes its message unreadable too, since only its start is rejected. The socket no longer cuts a message of over 96 MiB, so the command's memory follows the broker's limit.
+One node with 512 MiB, on a machine that others overloaded, kept 90 MiB of random bytes in 27 s, and a flood of such messages of 1 MiB at about five a second. Later readings wait for that long.

@@ -43,6 +43,21 @@ func FieldKeys(entry []byte) iter.Seq2[[]byte, bool] {
 	}
 }
 
+// LongestValue returns the most bytes that one of an entry's fields is written with.
+func LongestValue(entry []byte) (longest int) {
+	s := scanner{cursor: cursor{text: entry}}
+	key, err := s.measurement()
+	for key != nil {
+		key, _, err = s.tag()
+	}
+	for key = entry; key != nil && err == nil; {
+		var value []byte
+		key, value, err = s.field()
+		longest = max(longest, len(value))
+	}
+	return longest
+}
+
 // DeviceOf returns an entry's tags plant, line and device, as far as it has them.
 func DeviceOf(entry []byte) (names [sensorTag]string) {
 	s := scanner{cursor: cursor{text: entry}}

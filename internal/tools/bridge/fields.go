@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/values/keys"
 )
 
@@ -111,6 +112,9 @@ func (f *JSONFormat) checkField(s *scope, field *member, reason doubtReason, nan
 	if err := cmp.Or(nameErr, field.checkNumber()); err != nil {
 		f.out.Refuse(f.m.Topic, fmt.Appendf(nil, "%.1100q at %d ns: %.1000s", s.sensorOf(field.key), nanos, field.value.Raw), err)
 	} else if field.isPlain() {
+		if len(field.value.Str) > backend.MaxTextBytes {
+			f.out.Refuse(f.m.Topic, []byte(s.sensorOf(field.key)), ErrLongString)
+		}
 		return true
 	}
 	if nameErr == nil && s.quality != "" {

@@ -205,6 +205,9 @@ func (f LineFormat) appendEntry(out *Batch, m *Message, entry []byte) (isTimed b
 	if length, whole := lineproto.EntryLength(out.Lines[start:]); !whole || start+length != len(out.Lines) {
 		return false, errors.New("a string is not closed")
 	}
+	if len(entry) > backend.MaxTextBytes && lineproto.LongestValue(entry) > backend.MaxTextBytes+len(`""`) {
+		out.Refuse(m.Topic, entry, ErrLongString)
+	}
 	if d != nil {
 		out.Lines = slices.Insert(out.Lines, start, d.reason.appendMark(nil)...)
 		f.Memory.noted.note(out, m, d)

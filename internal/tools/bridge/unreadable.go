@@ -31,6 +31,9 @@ const (
 const unproven = "no message has been read with these flags yet, so those that cannot be read stay with the broker; " +
 	"correct the flags or, if they are right, give --keep-unreadable"
 
+// ErrLongString refuses the rest of one. Its start is rejected as inexact.
+var ErrLongString = fmt.Errorf("a string has over %d KiB", backend.MaxTextBytes>>10)
+
 // DecodeOrKeep decodes a message, and keeps all of it if any of it is refused.
 func DecodeOrKeep(d Decoder, m *Message, out *Batch) {
 	before := out.Counts.Refused

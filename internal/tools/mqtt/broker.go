@@ -107,7 +107,7 @@ func (s *subscriber) connectBy(ctx context.Context, p protocol) (*connection, er
 	}
 	c := &connection{protocol: p, queue: newQueue(&s.intake), lost: make(chan error, 2), ended: make(chan struct{}), unusedFilter: unusedFilter(s.topics.subscribed[0])}
 	_, isOld := p.(*version3)
-	c.socket = newSocket(conn, c.queue, !isOld)
+	c.socket = newSocket(conn, c.queue)
 	c.outdated = s.session.outdatedFilters(s.topics)
 	c.backlog = backlog{filters: c.outdated, mayWithhold: isOld, drained: make(chan struct{})}
 	c.mayOverlap, c.queue.marker.isWanted = make(chan struct{}), isOld && len(c.outdated) > 0
@@ -175,7 +175,6 @@ func (c *connection) failure() error {
 
 // receive takes a message from Paho.
 func (c *connection) receive(m *message) {
-	c.socket.unwrap(m)
 	if c.presence != nil && m.packetID != 0 {
 		// Sparkplug's session ends with its connection, so the broker never sends it again. It would only drop those behind a full window.
 		c.writeAcks(m.packetID)

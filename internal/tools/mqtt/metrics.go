@@ -8,6 +8,7 @@ import (
 	"math"
 	"strings"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/tools/bridge"
 )
 
@@ -112,7 +113,9 @@ func (h *sparkplugHost) takeValue(c *metricContext, s *edgeSensor, m *metric, da
 	if hasValue {
 		line := bridge.AppendTag(bridge.AppendTag(c.beginLine(), "sensor", s.name), "quality", status)
 		if line, err = m.appendValue(append(line, " value="...), dataType); err == nil {
-			h.add(c.out, s, line, nanos, m.isHistorical)
+			if h.add(c.out, s, line, nanos, m.isHistorical); len(m.value.bytes) > backend.MaxTextBytes {
+				return bridge.ErrLongString
+			}
 			return nil
 		}
 	}

@@ -74,8 +74,6 @@ type message struct {
 	follows int64
 	// countsFromArrival is set by a format that has made other times of arrived. They would differ if the message came again.
 	countsFromArrival bool
-	// excessBytes, unless it is 0, is the size of a message that was too large to be read. payload is then its start.
-	excessBytes int
 	// isKeptWhole says that a batch has the lines that keep it.
 	isKeptWhole bool
 }

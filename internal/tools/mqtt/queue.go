@@ -2,7 +2,6 @@ package mqtt
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -136,11 +135,8 @@ func (q *queue) decodeLocked(m *message, b *bridge.Batch) (_ trace, mayBeSaved b
 		return decoded, false
 	}
 	before := *b
-	if m.follows = q.saved.topics[decoded.topic].Newest; m.excessBytes > 0 {
-		b.Refuse(m.topic, m.payload, fmt.Errorf("the message has %d MiB, and the limit is %d MiB", m.excessBytes>>20, mostPacketBytes>>20))
-	} else {
-		q.format.decode(m, b)
-	}
+	m.follows = q.saved.topics[decoded.topic].Newest
+	q.format.decode(m, b)
 	b.Counts.Messages++
 	if q.host != nil {
 		return decoded, false

@@ -3,7 +3,10 @@ package mqtt
 import (
 	"io"
 	"net"
+	"net/http"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,20 +16,28 @@ import (
 	"shoal/internal/tools/bridge"
 )
 
-func TestAMessageThatIsTooLargeToReadIsRecordedAndCostsOnlyItself(t *testing.T) {
+func TestAMessageOfAnySizeIsKeptWholeAndCostsOnlyItself(t *testing.T) {
 	tier.Long(t)
-	for _, isOld := range []bool{false, true} {
-		t.Run(map[bool]string{false: "5", true: "3.1.1"}[isOld], func(t *testing.T) {
-			r := newRig(t, "json", "+/+/+")
-			if isOld {
-				r.config.Broker.Host = r.broker.Old("")
-			}
-			client := r.mustStart()
-			client.Send("p/l/d", `{"ts": 1710324000, "image": "`+strings.Repeat("A", mostPacketBytes)+`"}`)
-			client.Send("p/l/d", `{"ts": 1710324001, "a": 1}`)
-			r.await(everything, "p/l/d a 1 1")
-			r.awaitRefused("p/l/d: the message has 96 MiB, and the limit is 96 MiB")
-		})
+	const imageBytes = 97 << 20
+	r := newRig(t, "json", "+/+/+")
+	// A cluster in memory would hold it many times over.
+	var kept atomic.Int64
+	counter, _ := r.proxy(func(w http.ResponseWriter, request *http.Request) bool {
+		isUnreadable := slices.Contains(request.URL.Query()["reject"], "unreadable")
+		if isUnreadable {
+			count, _ := io.Copy(io.Discard, request.Body)
+			kept.Add(count)
+			w.WriteHeader(http.StatusNoContent)
+		}
+		return isUnreadable
+	}, nil)
+	r.config.Cluster.URLs = []string{counter}
+	client := r.mustStart()
+	client.Send("p/l/d", `{"ts": 1710324000, "image": "`+strings.Repeat("A", imageBytes)+`"}`)
+	client.Send("p/l/d", `{"ts": 1710324001, "a": 1}`)
+	r.await("SELECT value::text FROM readings", "1")
+	if r.awaitRefused("a string has over 64 KiB"); kept.Load() < imageBytes*4/3 {
+		t.Errorf("%d bytes are kept", kept.Load())
 	}
 }
 

@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/eclipse/paho.golang/paho"
+
+	"shoal/internal/contract/backend"
 	"shoal/internal/tools/bridge"
 )
 
@@ -85,5 +88,27 @@ func TestKeepingAMessageOpensNoOtherPlant(t *testing.T) {
 	p := bridge.NewPoster(&r.config.Settings)
 	if _, err := p.Save(t.Context(), &bridge.Batch{Lines: []byte("    readings,plant=q,line=l,device=d s=\"x\" 1710324000000000000\n")}); err != nil || !strings.Contains(p.WaitsFor, `"q"`) {
 		t.Errorf("it waits for %q: %v", p.WaitsFor, err)
+	}
+}
+
+func TestAMessageWithAStringThatIsTooLongIsKeptWhole(t *testing.T) {
+	config := &Config{Topics: []string{"+/+/+"}, Settings: bridge.Settings{Table: "readings"}}
+	topics, _ := parseTopics(config)
+	for length, isKept := range map[int]bool{backend.MaxTextBytes: false, backend.MaxTextBytes + 1: true} {
+		long := strings.Repeat("x", length)
+		for payload, each := range map[string]format{
+			`{"s": "` + long + `"}`:                                        plainFormat{bridge.NewJSONFormat(&config.Settings), topics},
+			`readings a=1,s="` + long + `"`:                                plainFormat{bridge.LineFormat{Precision: 1}, topics},
+			payloadOf(0, 0, valueOf("s", 1, 12, text(metricString, long))): newSparkplugHost(config, func(*paho.Publish) {}),
+		} {
+			var out bridge.Batch
+			m := &message{topic: "p/l/d", payload: []byte(payload), arrived: 1}
+			if _, isHost := each.(*sparkplugHost); isHost {
+				m.topic = "spBv1.0/g/NBIRTH/n"
+			}
+			if each.decode(m, &out); strings.Contains(string(out.Lines), "message.base64.00002=") != isKept {
+				t.Errorf("of %.20q with %d bytes, %d are refused", payload, length, out.Counts.Refused)
+			}
+		}
 	}
 }
