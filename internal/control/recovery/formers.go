@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -27,7 +28,12 @@ type KeptRows struct {
 }
 
 func (k KeptRows) String() string {
-	return fmt.Sprintf("table %q may lack all its rows of %v, as ALTER TABLE has lately stored them again; the earlier rows are kept in the table %q", k.Table, k.Spans, k.In)
+	spans := make([]string, len(k.Spans))
+	for i, span := range k.Spans {
+		spans[i] = span.String()
+	}
+	return fmt.Sprintf("table %q may lack all its rows of %s, as ALTER TABLE has lately stored them again; the earlier rows are kept in the table %q",
+		k.Table, strings.Join(spans, " and "), k.In)
 }
 
 // heldAmong returns those of some tables of which a replica has rows.
