@@ -6,7 +6,7 @@
 
 **Cause.** A cell kept its first value as the origin for good, and added up distances from it. Its sum was then replaced by one from those distances, which cancel.
 
-**Fix.** The origin moves to the mean whenever the count has doubled, and a merge takes the heavier side's. The plain sum stays unless the values lie nearer to the origin than to 0. Keeping the plain sum alone would have left the deviation 0.03% off.
+**Fix.** Whenever the count has doubled, an origin that is over four deviations from the mean moves there, and a merge takes the heavier side's. The plain sum stays unless the values lie nearer to the origin than to 0. Keeping the plain sum alone would have left the deviation 0.03% off. Moving every origin was a wrong guess: whole numbers and short fractions had been summed exactly, and `TestALineStaysExactThroughFoldsBacklogsAndOldStamps` then saw their last digits differ.
 
 **Elsewhere.** The executor's variance and regression merge by Chan's update, whose error grows with the count and not with its square. Blocks have at most 1,024 readings.
 

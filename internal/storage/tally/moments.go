@@ -3,8 +3,8 @@ package tally
 import "math"
 
 // moments sums the distances from origin, and their squares. The origin lies among the values, so large and nearly
-// equal ones lose no digits. It moves to the mean whenever the count has doubled, so an outlier that came first costs
-// none either, and merging seldom needs a division.
+// equal ones lose no digits. Whenever the count has doubled, an origin that has proved an outlier moves to the mean,
+// so that costs none either, and merging seldom needs a division.
 type moments struct{ count, origin, distances, squares float64 }
 
 // fewValues lose no more than their last digits to any origin among them.
@@ -55,9 +55,10 @@ func (m *moments) absorb(other *moments) {
 	m.count, m.distances = m.count+other.count, m.distances+shifted
 }
 
-// recenter moves the origin to the mean. An overflow or a NaN stays as it is.
+// recenter moves the origin to the mean, if it is over four deviations from that. An overflow or a NaN stays as it is.
 func (m *moments) recenter() {
-	if !isFinite(m.squares) {
+	const farSquared = 4 * 4
+	if isFar := m.squares > (1+farSquared)*m.spread(); !isFar || !isFinite(m.squares) {
 		return
 	}
 	mean := m.origin + m.distances/m.count

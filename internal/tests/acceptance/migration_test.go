@@ -78,7 +78,7 @@ func TestAMigrationThatIsKilledAgainAndAgainLosesNothing(t *testing.T) {
 			if files == 0 {
 				t.Error("no node has a segment")
 			}
-			c.connect(t, 0).expect("6", "SELECT cluster_version FROM shoal.cluster")
+			c.connect(t, 0).expect(fmt.Sprint(r.clusterVersion()), "SELECT cluster_version FROM shoal.cluster")
 			r.expectWritesWork(t, c, dir)
 		})
 	}
