@@ -25,20 +25,22 @@ func TestAWriteThatOutlastsItsAdvisoryLockSavesNothing(t *testing.T) {
 		"CREATE TABLE u (n int)", "BEGIN; CREATE TABLE u (n int); COMMIT", "TRUNCATE power",
 	} {
 		t.Run(text, func(t *testing.T) {
-			const state = "SELECT (SELECT sum(n) FROM t), (SELECT count(*) FROM power), to_regclass('u') IS NULL, nextval('t_id_seq')"
-			c, s, _ := givenUpSession(t)
-			s.Must("SELECT pg_advisory_lock(1)")
-			c.BeforeWrite = func() error {
-				c.BeforeWrite = nil
-				lapse(t, c)
-				return nil
-			}
-			if _, err := s.Copy(text, "9\t9\n"); !sqlstate.Is(err, pgerrcode.LockNotAvailable) {
-				t.Errorf("got %v", err)
-			}
-			if got := s.Must(state).String(); got != "1|1|t|2" {
-				t.Errorf("it left %s", got)
-			}
+			onFakeClock(t, func(t *testing.T) {
+				const state = "SELECT (SELECT sum(n) FROM t), (SELECT count(*) FROM power), to_regclass('u') IS NULL, nextval('t_id_seq')"
+				c, s, _ := givenUpSession(t)
+				s.Must("SELECT pg_advisory_lock(1)")
+				c.BeforeWrite = func() error {
+					c.BeforeWrite = nil
+					lapse(t, c)
+					return nil
+				}
+				if _, err := s.Copy(text, "9\t9\n"); !sqlstate.Is(err, pgerrcode.LockNotAvailable) {
+					t.Errorf("got %v", err)
+				}
+				if got := s.Must(state).String(); got != "1|1|t|2" {
+					t.Errorf("it left %s", got)
+				}
+			})
 		})
 	}
 }

@@ -119,18 +119,20 @@ func TestAClientThatLeavesAfterItsStatementHasBegunDefinesNothing(t *testing.T) 
 }
 
 func TestNoReadingIsTakenBetweenATruncatesLastCheckAndItsEffect(t *testing.T) {
-	c, s, _ := givenUpSession(t)
-	other, acknowledged := c.Session(t), false
-	var meanwhile func() error
-	meanwhile = func() error {
-		c.BeforeWrite = nil
-		_, err := other.Run("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO power VALUES ('p', 'l', 'e', 's', now(), 1); COMMIT")
-		other.Must("ROLLBACK")
-		acknowledged, c.BeforeWrite = err == nil, meanwhile
-		return nil
-	}
-	c.BeforeWrite = meanwhile
-	if s.Must("TRUNCATE power"); acknowledged {
-		t.Error("a reading was acknowledged while the step that took it was under way")
-	}
+	onFakeClock(t, func(t *testing.T) {
+		c, s, _ := givenUpSession(t)
+		other, acknowledged := c.Session(t), false
+		var meanwhile func() error
+		meanwhile = func() error {
+			c.BeforeWrite = nil
+			_, err := other.Run("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO power VALUES ('p', 'l', 'e', 's', now(), 1); COMMIT")
+			other.Must("ROLLBACK")
+			acknowledged, c.BeforeWrite = err == nil, meanwhile
+			return nil
+		}
+		c.BeforeWrite = meanwhile
+		if s.Must("TRUNCATE power"); acknowledged {
+			t.Error("a reading was acknowledged while the step that took it was under way")
+		}
+	})
 }

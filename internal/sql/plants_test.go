@@ -78,18 +78,20 @@ func TestATokenThatIsMadeBeforeItsUsersLimitCommitsIsLimitedToo(t *testing.T) {
 }
 
 func TestACommitLeavesAViewFilledThatWasRefreshedMeanwhile(t *testing.T) {
-	c, admin, _ := withContractor(t, "CREATE MATERIALIZED VIEW alarms WITH (refresh = '1 day') AS SELECT 1 AS n")
-	admin.Must("BEGIN; INSERT INTO equipment VALUES ('p1', 'l', 'd'); GRANT SELECT ON alarms TO contractor")
-	whenCommitting(c, func() {
-		_ = c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
-			c.Views["alarms"].Refresh.Filled = true
-			return nil
+	onFakeClock(t, func(t *testing.T) {
+		c, admin, _ := withContractor(t, "CREATE MATERIALIZED VIEW alarms WITH (refresh = '1 day') AS SELECT 1 AS n")
+		admin.Must("BEGIN; INSERT INTO equipment VALUES ('p1', 'l', 'd'); GRANT SELECT ON alarms TO contractor")
+		whenCommitting(c, func() {
+			_ = c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
+				c.Views["alarms"].Refresh.Filled = true
+				return nil
+			})
 		})
+		admin.Must("COMMIT")
+		if view := c.Catalog().Views["alarms"]; !view.Refresh.Filled || view.Readers == nil {
+			t.Errorf("filled: %t, readers: %v", view.Refresh.Filled, view.Readers)
+		}
 	})
-	admin.Must("COMMIT")
-	if view := c.Catalog().Views["alarms"]; !view.Refresh.Filled || view.Readers == nil {
-		t.Errorf("filled: %t, readers: %v", view.Refresh.Filled, view.Readers)
-	}
 }
 
 const twoPlantsOrders = `INSERT INTO work_orders (plant, line, device, id, summary) VALUES ('p1', 'l', 'd', 1, 'mine'), ('p2', 'l', 'd', 2, 'secret');

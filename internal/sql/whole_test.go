@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"shoal/internal/sql/sqltest"
@@ -8,21 +9,26 @@ import (
 )
 
 // commitUpTo sends a COMMIT whose node dies before the write with some number, and reports whether it came so far.
-func commitUpTo(c *sqltest.Cluster, s *sqltest.Session, writes int, meanwhile func()) (died bool) {
+// Writes then fail until mend is called. The commit's clean-up goes on trying in the background, so the hook stays in place.
+func commitUpTo(c *sqltest.Cluster, s *sqltest.Session, writes int, meanwhile func()) (died bool, mend func()) {
+	var taken atomic.Int64
+	var works atomic.Bool
 	c.BeforeWrite = func() error {
-		if writes--; writes > 0 {
+		if works.Load() {
 			return nil
 		}
-		if !died {
-			hook := c.BeforeWrite
-			died, c.BeforeWrite = true, nil
+		switch number := int(taken.Add(1)); {
+		case number < writes:
+			return nil
+		case number == writes:
+			works.Store(true)
 			meanwhile()
-			c.BeforeWrite = hook
+			works.Store(false)
 		}
 		return sqlstate.Errorf(sqlstate.Unavailable, "the node is dead")
 	}
 	_, _ = s.Run("COMMIT")
-	return died
+	return int(taken.Load()) >= writes, func() { works.Store(true) }
 }
 
 func TestAMigrationIsSeenWholeOrNotAtAllAtEveryStepOfItsCommit(t *testing.T) {
@@ -48,7 +54,7 @@ func TestAMigrationIsSeenWholeOrNotAtAllAtEveryStepOfItsCommit(t *testing.T) {
 					want := map[string]string{"0": test.before, "1": test.after}[reader.Must("SELECT count(*) FROM done").String()]
 					expect(t, reader, test.query, want)
 				}
-				died = commitUpTo(c, s, writes, look)
+				died, _ = commitUpTo(c, s, writes, look)
 				look()
 			})
 		}
@@ -70,12 +76,13 @@ func runAgain(t *testing.T, migration string) {
 			s.Must("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1)")
 			s.Must(migration)
 			hadNoColumn := false
-			died = commitUpTo(c, s, writes, func() {
+			var mend func()
+			died, mend = commitUpTo(c, s, writes, func() {
 				if hadNoColumn = len(other.Must("TABLE jobs").Columns) == 1; hadNoColumn {
 					other.Must("INSERT INTO jobs VALUES (2)")
 				}
 			})
-			c.BeforeWrite = nil
+			mend()
 			for key := range c.Catalog().Pending {
 				if err := c.Engine.Settle(t.Context(), key); err != nil {
 					t.Fatal(err)
