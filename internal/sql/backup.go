@@ -58,7 +58,7 @@ func (s committing) NoteClosed(tables map[string]catalog.TableID) { s.restore.No
 
 // author describes the session's writes of tables that it named in a stored catalog, which may be nil.
 func (s *Session) author(named *catalog.Catalog) backend.Author {
-	return s.restore.Sign(backend.Author{Named: named, Holder: s.transaction.Pending.Holder(), Claims: s.claims(), Deadline: s.deadline, Sender: s.sender})
+	return s.restore.Sign(backend.Author{Named: named, Holder: s.transaction.Pending.Holder(), Claims: s.claims(), Deadline: s.currentDeadline(), Sender: s.sender})
 }
 
 // checkRestored fails if a statement uses a table of which only a part may be there.

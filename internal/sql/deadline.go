@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -19,7 +20,18 @@ func (x *execution) Stamp() (topology.Stamp, error) {
 }
 
 // SetDeadline implements system.Session.
-func (x *execution) SetDeadline(deadline backend.Deadline) { x.session.deadline = deadline }
+func (x *execution) SetDeadline(deadline backend.Deadline, isLocal bool) {
+	if s := x.session; isLocal {
+		s.transaction.deadline = &deadline
+	} else {
+		s.deadline, s.transaction.deadline = deadline, nil
+	}
+}
+
+// currentDeadline returns the transaction's own, or else the session's.
+func (s *Session) currentDeadline() backend.Deadline {
+	return *cmp.Or(s.transaction.deadline, &s.deadline)
+}
 
 // CheckWanted implements system.Session.
 func (x *execution) CheckWanted() error { return x.session.checkWanted(x.ctx) }

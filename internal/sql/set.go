@@ -30,7 +30,7 @@ func (x *execution) set(node *pg.VariableSetStmt) (tag string, err error) {
 	case pg.VariableSetKind_VAR_RESET_ALL:
 		current := *s.startup
 		current.Isolation, current.ReadOnly = s.settings.current.Isolation, s.settings.current.ReadOnly
-		s.settings = sessionSettings{&current, s.startup}
+		s.settings, s.deadline = sessionSettings{&current, s.startup}, 0
 		return "RESET", nil
 	default:
 	}

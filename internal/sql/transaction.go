@@ -56,6 +56,8 @@ type transaction struct {
 	// read lists the stored tables that its statements have read.
 	read      []catalog.TableID
 	sequences sequence.Used
+	// deadline, unless it is nil, takes the place of the session's.
+	deadline *backend.Deadline
 	// sink is that of its last statement.
 	sink Sink
 	commit.Work

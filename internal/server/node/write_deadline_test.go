@@ -27,6 +27,7 @@ func TestAWriteAfterItsDeadlineSavesNothing(t *testing.T) {
 	}
 	defer gateway.Close(t.Context())
 	const insert, passed = "INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)", "SELECT shoal.set_deadline(shoal.stamp() - 1)"
+	const local = "SELECT shoal.set_deadline(1, true);"
 	for _, step := range []struct {
 		statement string
 		want      sqlstate.Code
@@ -35,12 +36,14 @@ func TestAWriteAfterItsDeadlineSavesNothing(t *testing.T) {
 		{"SELECT shoal.set_deadline(shoal.stamp() + 3600000)", ""}, {insert, ""},
 		{"BEGIN; " + insert + "; " + passed, ""}, {"COMMIT", sqlstate.Overloaded},
 		{"SELECT shoal.set_deadline(NULL)", "22023"}, {"DISCARD ALL", ""}, {insert, ""},
+		{local + insert, sqlstate.Overloaded}, {local + "COPY readings FROM STDIN", sqlstate.Overloaded}, {insert, ""},
+		{passed, ""}, {"RESET ALL", ""}, {insert, ""},
 	} {
 		if _, err := gateway.Exec(t.Context(), step.statement); client.Code(err) != step.want {
 			t.Fatalf("%s gets %v, want %q", step.statement, err, step.want)
 		}
 	}
-	c.Await(0, "2", "SELECT count(*) FROM readings")
+	c.Await(0, "4", "SELECT count(*) FROM readings")
 
 	post := func(deadline, line string, want int) (stamp int) {
 		t.Helper()
@@ -62,7 +65,7 @@ func TestAWriteAfterItsDeadlineSavesNothing(t *testing.T) {
 	post(strconv.Itoa(stamp-1), line, http.StatusServiceUnavailable)
 	post("soon", line, http.StatusBadRequest)
 	post(strconv.Itoa(stamp+3_600_000), line, http.StatusNoContent)
-	c.Await(0, "3", "SELECT count(*) FROM readings")
+	c.Await(0, "5", "SELECT count(*) FROM readings")
 
 	// This post begins in time, and finds its reading late only after the window.
 	c.Await(0, "", "ALTER TABLE readings SET (reorder_window = '1s')")

@@ -26,6 +26,6 @@ func setDeadline(s Session, args []types.Value) (types.Value, error) {
 	if args[0].IsNull() || args[0].Int() < 0 {
 		return types.Null(), sqlstate.Errorf(pgerrcode.InvalidParameterValue, "a deadline is a stamp, such as shoal.stamp() + 5000, or 0 for none")
 	}
-	s.SetDeadline(backend.Deadline(args[0].Int()))
+	s.SetDeadline(backend.Deadline(args[0].Int()), len(args) > 1 && !args[1].IsNull() && args[1].Bool())
 	return args[0], nil
 }

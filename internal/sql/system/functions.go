@@ -52,6 +52,7 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 	case "set_deadline":
 		run, takesNull = setDeadline, true
 		overload(types.Int8, types.Int8)
+		overload(types.Int8, types.Int8, types.Bool)
 	case "claim_archive":
 		run = claimArchive
 		overload(types.Bool)

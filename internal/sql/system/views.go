@@ -72,9 +72,9 @@ type Session interface {
 	Clock() int64
 	// SweepGivenUp moves the readings that no file has to the rejected ones, and reports whether there were any.
 	SweepGivenUp() (found bool, _ error)
-	// Stamp reads the cluster clock, and SetDeadline says by when the session's writes must begin.
+	// Stamp reads the cluster clock, and SetDeadline says by when the writes of the session, or only of its transaction, must begin.
 	Stamp() (topology.Stamp, error)
-	SetDeadline(backend.Deadline)
+	SetDeadline(deadline backend.Deadline, isLocal bool)
 	// Define runs a statement that changes the catalog, as a part of the caller's.
 	Define(text string) error
 	Notice(message string)

@@ -221,8 +221,8 @@ func copyRecord(ctx context.Context, table string, record []byte, saved *int64) 
 			}
 		}
 		rows := io.MultiReader(strings.NewReader(client.CopyHeader), bytes.NewReader(record), strings.NewReader(client.CopyTrailer))
-		err := fence.Write(ctx, connection, func() error {
-			tag, err := connection.PgConn().CopyFrom(ctx, rows, "COPY "+client.Table(table)+" FROM STDIN (FORMAT binary, VERBATIM)")
+		err := fence.Write(ctx, connection, func(setting string) error {
+			tag, err := connection.PgConn().CopyFrom(ctx, rows, setting+"COPY "+client.Table(table)+" FROM STDIN (FORMAT binary, VERBATIM)")
 			*saved += tag.RowsAffected()
 			return err
 		})

@@ -60,8 +60,8 @@ func replaySeries(ctx context.Context, target client.Target, nth int, store obje
 			slices.SortStableFunc(batch, func(a, b client.Series) int { return slices.Compare(a.Sensor[:], b.Sensor[:]) })
 			var fence client.Fence
 			save := func(connection *pgx.Conn) error {
-				return fence.Write(ctx, connection, func() error {
-					rejected, err := client.CopySeries(ctx, connection, part.Table, batch, client.CopyMode{})
+				return fence.Write(ctx, connection, func(setting string) error {
+					rejected, err := client.CopySeries(ctx, connection, part.Table, batch, client.CopyMode{Setting: setting})
 					if rejected > 0 {
 						return fmt.Errorf("%d readings were rejected: something else writes to the cluster", rejected)
 					}

@@ -191,3 +191,24 @@ func TestWorkWaitsForAClusterOfWhichOneNodeIsStartingAndTheOthersAreDown(t *test
 		t.Error(err)
 	}
 }
+
+// A pooler gives each message to any of its sessions.
+func TestAFenceSetsItsDeadlineOnlyWithItsStatement(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	const insert = "INSERT INTO equipment (plant, line, device) VALUES ('p', 'l', 'd')"
+	if _, err := connection.Exec(t.Context(), "SELECT shoal.set_deadline(1)"); err != nil {
+		t.Fatal(err)
+	}
+	err := new(client.Fence).Write(t.Context(), connection, func(setting string) error {
+		if _, err := connection.Exec(t.Context(), insert); client.Code(err) != sqlstate.Overloaded {
+			t.Errorf("another client's deadline was replaced: %v", err)
+		}
+		if !strings.Contains(setting, "shoal.set_deadline") {
+			t.Errorf("the setting is %q", setting)
+		}
+		return nil
+	})
+	if _, after := connection.Exec(t.Context(), insert); err != nil || client.Code(after) != sqlstate.Overloaded {
+		t.Errorf("got %v, and afterwards %v", err, after)
+	}
+}

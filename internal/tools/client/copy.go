@@ -58,6 +58,8 @@ func (s *Series) AddText(time int64, text string) {
 type CopyMode struct {
 	// Backfills saves them wherever their times are vacant. OnlyStatuses keeps each from standing beside a stored value that has none.
 	Backfills, OnlyStatuses bool
+	// Setting is what Fence.Write gives.
+	Setting string
 }
 
 // CopySeries saves readings with one COPY, and returns how many of them the table turned
@@ -71,7 +73,7 @@ func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series 
 	if mode.OnlyStatuses {
 		options += ", STATUSES"
 	}
-	_, err = connection.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s FROM STDIN (%s)", Table(table), options))
+	_, err = connection.PgConn().CopyFrom(ctx, reader, mode.Setting+fmt.Sprintf("COPY %s FROM STDIN (%s)", Table(table), options))
 	failure, _ := errors.AsType[*pgconn.PgError](err)
 	switch Code(err) {
 	case pgerrcode.IntegrityConstraintViolation:
@@ -82,7 +84,7 @@ func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series 
 	case pgerrcode.SyntaxError:
 		// A node of release 0.5.0 does not know the option.
 		if mode.OnlyStatuses {
-			return CopySeries(ctx, connection, table, series, CopyMode{Backfills: mode.Backfills})
+			return CopySeries(ctx, connection, table, series, CopyMode{Backfills: mode.Backfills, Setting: mode.Setting})
 		}
 	case pgerrcode.OutOfMemory:
 		err = fmt.Errorf("a node is out of memory, and some readings were kept nowhere: %w", err)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -45,34 +46,48 @@ func (f *Fence) Deadline(ctx context.Context, patience time.Duration, now func()
 // Close says that no node has yet to read the last try, since one has answered it or it was never sent.
 func (f *Fence) Close() { f.open = 0 }
 
-// Write makes a try that is one statement.
-func (f *Fence) Write(ctx context.Context, connection *pgx.Conn, statement func() error) error {
+// Write makes a try that is one statement. That must follow setting in one message, or in one batch, so that a pooler cannot part
+// the two. setting is a statement with its semicolon, or is empty.
+func (f *Fence) Write(ctx context.Context, connection *pgx.Conn, statement func(setting string) error) error {
 	// A statement must have all its input, and have found the readings that it rejects, in time. That takes longer on a slow link.
 	const leastPatience = 5 * time.Second
+	isLocal := true
 	deadline, err := f.Deadline(ctx, max(leastPatience, 2*f.slowest), func() (stamp topology.Stamp, err error) {
-		if err = connection.QueryRow(ctx, "SELECT shoal.stamp()").Scan(&stamp); Code(err) == pgerrcode.UndefinedFunction {
+		err = connection.QueryRow(ctx, "SELECT shoal.stamp() + shoal.set_deadline(0, true)", pgx.QueryExecModeExec).Scan(&stamp)
+		if isLocal = Code(err) != pgerrcode.UndefinedFunction; !isLocal {
+			err = connection.QueryRow(ctx, "SELECT shoal.stamp()").Scan(&stamp)
+		}
+		if Code(err) == pgerrcode.UndefinedFunction {
 			return 0, nil
 		}
 		return stamp, err
 	})
-	if deadline != 0 {
-		if _, err = connection.Exec(ctx, "SELECT shoal.set_deadline($1)", deadline); err != nil {
-			f.Close()
-		}
-	}
-	if err != nil {
+	var setting string
+	switch {
+	case err != nil:
 		return err
+	case deadline == 0:
+	case isLocal:
+		setting = fmt.Sprintf("SELECT shoal.set_deadline(%d, true);", deadline)
+	default:
+		// A node of release 0.6.0 keeps one for its whole session.
+		if _, err := connection.Exec(ctx, "SELECT shoal.set_deadline($1)", deadline); err != nil {
+			f.Close()
+			return err
+		}
+		defer clearDeadline(ctx, connection)
 	}
 	sent := time.Now()
-	if err = statement(); err == nil || Code(err) != "" {
+	if err = statement(setting); err == nil || Code(err) != "" {
 		f.Close()
 		f.slowest = max(f.slowest, time.Since(sent))
 	}
-	if deadline != 0 && !connection.IsClosed() {
-		// It would refuse whatever the connection changes next, for any client of a pooler.
-		if _, failure := connection.Exec(ctx, "SELECT shoal.set_deadline(0)"); failure != nil {
-			_ = connection.Close(ctx)
-		}
-	}
 	return err
+}
+
+// clearDeadline keeps a session's from refusing whatever the connection changes next.
+func clearDeadline(ctx context.Context, connection *pgx.Conn) {
+	if _, err := connection.Exec(ctx, "SELECT shoal.set_deadline(0)"); err != nil {
+		_ = connection.Close(ctx)
+	}
 }

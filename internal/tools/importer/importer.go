@@ -84,6 +84,8 @@ type Importer struct {
 	// file is the name of the one that is being loaded. files counts them, and rows counts their rows for --row-number.
 	file        string
 	files, rows int
+	// rowFiles has those of a table that holds no readings, in order.
+	rowFiles []*rowFile
 	// facts holds what the files have shown, and each must agree with.
 	facts sync.Map
 	zeros zeroEvidences

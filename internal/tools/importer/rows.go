@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -11,13 +10,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/tools/client"
 	"shoal/internal/tools/parquetcsv"
-	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
 
@@ -61,8 +57,9 @@ func (im *Importer) loadRows(ctx context.Context, s *sheet, text io.Reader) erro
 	if unused = slices.DeleteFunc(unused, func(heading string) bool { return heading == "" }); len(unused) > 0 {
 		im.note("left out the columns %q", unused)
 	}
-	// The key puts the files in order, and holds what saveRows needs.
-	key := fmt.Sprintf("%s%09d\x00%s\x00COPY %s (%s) FROM STDIN (FORMAT binary)", rowsKind, len(im.series), im.file, client.Table(s.Table), strings.Join(names, ", "))
+	key := fmt.Sprint(rowsKind, im.files)
+	statement := fmt.Sprintf("COPY %s (%s) FROM STDIN (FORMAT binary)", client.Table(s.Table), strings.Join(names, ", "))
+	im.rowFiles = append(im.rowFiles, &rowFile{name: im.file, key: key, table: s.Table, statement: statement, fields: fields})
 	encoded := make([][]byte, len(fields))
 	err := im.loadBlocks(ctx, text, s.wholeRows, 1, func(b *block) {
 		s.readRows(b, func(r *row) (err error) {
@@ -172,41 +169,4 @@ func (f *field) readTime(text string) (types.Value, error) {
 		err = hour.settle(f.times.RepeatedHour)
 	}
 	return types.NewTimestamp(hour.readings[0].at), err
-}
-
-// saveRows tries again only after a refusal, since rows must not be saved twice. It halves rows that the table refuses until it has
-// found the one at fault, and gives up if there are many.
-func (s *sender) saveRows(ctx context.Context, key []string, rows []record) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.target.With(ctx, 0, func(connection *pgx.Conn) error {
-		for most, refusals := rowsPerStatement, 0; len(rows) > 0; {
-			body, count := bytes.NewBufferString(client.CopyHeader), 0
-			for ; count < min(len(rows), most) && body.Len() < bytesPerStatement; count++ {
-				body.WriteString(rows[count].value)
-			}
-			body.WriteString(client.CopyTrailer)
-			// If the import stops here, its user will send these rows again.
-			err := s.fence.Write(ctx, connection, func() error {
-				_, err := connection.PgConn().CopyFrom(ctx, body, key[2])
-				return err
-			})
-			switch code := client.Code(err); {
-			case err == nil:
-				s.report.Saved, rows, most = s.report.Saved+int64(count), rows[count:], min(2*most, rowsPerStatement)
-				refusals = 0
-			case code == sqlstate.Overloaded && refusals < mostRefusals:
-				// If it was too slow for its deadline, the next has a later one.
-				refusals++
-			case !pgerrcode.IsIntegrityConstraintViolation(code) && !pgerrcode.IsDataException(code) && code != pgerrcode.ProgramLimitExceeded || s.refusedRows == mostRefusedRows:
-				return fmt.Errorf("%s: stopped at line %d: %w", key[1], rows[0].at, err)
-			case count == 1:
-				s.report.add(1, fmt.Sprintf("%s, line %d: %v", key[1], rows[0].at, err))
-				s.refusedRows, rows = s.refusedRows+1, rows[1:]
-			default:
-				most = count / 2
-			}
-		}
-		return nil
-	})
 }

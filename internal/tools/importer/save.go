@@ -19,10 +19,7 @@ import (
 )
 
 // One statement takes up to sendBytes of readings, or rows up to either limit.
-const sendBytes, rowsPerStatement, bytesPerStatement, mostRefusedRows = 16 << 20, 5000, 4 << 20, 20
-
-// mostRefusals is how often in a row a statement of rows is sent again after 53000.
-const mostRefusals = 3
+const sendBytes, rowsPerStatement, bytesPerStatement = 16 << 20, 5000, 4 << 20
 
 // Save sends all that was loaded, each sensor's readings oldest first, and tells progress how many more have gone.
 // It sends nothing if a time in a repeated hour is ambiguous, or the status 0 is.
@@ -47,7 +44,10 @@ func (im *Importer) Save(ctx context.Context, progress func(readings int)) error
 	if err := im.saveSeries(ctx, keys[first:end], progress); err != nil {
 		return err
 	}
-	return im.saveSeries(ctx, slices.Delete(keys, first, end), progress)
+	if err := im.saveSeries(ctx, keys[:first], progress); err != nil {
+		return err
+	}
+	return im.saveRowFiles(ctx)
 }
 
 func (im *Importer) saveSeries(ctx context.Context, keys []string, progress func(readings int)) error {
@@ -56,8 +56,7 @@ func (im *Importer) saveSeries(ctx context.Context, keys []string, progress func
 		s := &sender{Importer: im, nth: nth, progress: progress}
 		sending.Go(func() error {
 			for i, key := range keys {
-				// Rows are saved in order, by one connection.
-				if i*streams/len(keys) == nth && key[:1] != rowsKind || nth == 0 && key[:1] == rowsKind {
+				if i*streams/len(keys) == nth {
 					if err := s.take(ctx, im.series[key], key); err != nil {
 						return err
 					}
@@ -77,8 +76,8 @@ type sender struct {
 	group    string
 	sound    []client.Series
 	// flawed holds the columns of the readings that go straight to the rejected ones.
-	flawed                                     [7][]string
-	nth, gathered, repeats, bytes, refusedRows int
+	flawed                        [7][]string
+	nth, gathered, repeats, bytes int
 }
 
 // take gathers a whole series, and frees its memory.
@@ -96,9 +95,6 @@ func (s *sender) take(ctx context.Context, each *series, key string) (err error)
 
 // gather takes a sensor's next readings, and leaves out those that repeat the one before. Those at the taken times are conflicts.
 func (s *sender) gather(ctx context.Context, names []string, records []record, taken []int64) error {
-	if names[0][:1] == rowsKind {
-		return s.saveRows(ctx, names, records)
-	}
 	isText, sensor := s.has(client.TextTable, names[0][1:]), client.Sensor(names[1:])
 	for i, r := range records {
 		if s.group != names[0] || s.bytes >= sendBytes || len(s.flawed[0]) == rowsPerStatement {
@@ -147,15 +143,20 @@ func (s *sender) send(ctx context.Context) error {
 	err := s.target.Retry(ctx, s.nth, func(connection *pgx.Conn) (err error) {
 		if f := s.flawed; f[0] != nil {
 			valueType := map[bool]string{true: "text", false: "float8"}[s.has(client.TextTable, table)]
-			err = s.fence.Write(ctx, connection, func() error {
-				_, err := connection.Exec(ctx, fmt.Sprintf(`INSERT INTO %s SELECT unnest($1::text[]), unnest($2::text[]), unnest($3::text[]), unnest($4::text[]), unnest($5::text[])::timestamptz,
+			err = s.fence.Write(ctx, connection, func(setting string) error {
+				var batch pgx.Batch
+				if setting != "" {
+					batch.Queue(setting)
+				}
+				batch.Queue(fmt.Sprintf(`INSERT INTO %s SELECT unnest($1::text[]), unnest($2::text[]), unnest($3::text[]), unnest($4::text[]), unnest($5::text[])::timestamptz,
 					unnest($6::text[])::%s, unnest($7::text[]), now() ON CONFLICT DO NOTHING`, client.Table(catalog.RejectedPrefix+table), valueType), f[0], f[1], f[2], f[3], f[4], f[5], f[6])
-				return err
+				return connection.SendBatch(ctx, &batch).Close()
 			})
 		}
 		if err == nil && len(s.sound) > 0 {
-			err = s.fence.Write(ctx, connection, func() (err error) {
-				rejected, err = client.CopySeries(ctx, connection, table, s.sound, client.CopyMode{Backfills: s.Options.Backfill, OnlyStatuses: s.group[:1] == statusesKind})
+			err = s.fence.Write(ctx, connection, func(setting string) (err error) {
+				mode := client.CopyMode{Backfills: s.Options.Backfill, OnlyStatuses: s.group[:1] == statusesKind, Setting: setting}
+				rejected, err = client.CopySeries(ctx, connection, table, s.sound, mode)
 				return err
 			})
 		}
