@@ -85,3 +85,4 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [An import saved half of a last cell, and merged tags that took no turns](an-import-guessed-at-a-cut-and-at-tags.md): K816, P805
 - [Added partitions made a backlog late](added-partitions-made-a-backlog-late.md): O806
 - [An import refused rows whose parents came later, and left a deadline in a pooler](an-import-lost-a-hierarchy-and-left-a-deadline.md): P810, O816
+- [An import passed over zones and statuses, and a long post acted on its first parts](parts-of-times-and-of-posts-were-passed-over.md)

@@ -31,6 +31,8 @@ type WriteOptions struct {
 	OnlyStatuses bool
 	// ReturnsRefused asks for Rejection.Refused, which WriteTogether never gives.
 	ReturnsRefused bool
+	// Deferred, unless it is nil, is shared by the writes of a request whose sender will send the refused readings again.
+	Deferred *DeferredSensors
 }
 
 // Turn is a request's place among those that a node lets in at a time. The zero value is none.

@@ -75,7 +75,12 @@ func (s *readingStream) backfill(ctx context.Context, snapshot backend.Snapshot,
 		for device := range round.held {
 			rest = append(rest, readingsIn(sorted, keys.Point(device))...)
 		}
-		sorted, rejected = round.refuseUnfit(rest, rejected)
+		for i := range round.unfit {
+			if !storesLate(snapshot.Catalog, round.unfit[i].Table) {
+				s.options.Deferred.Add(&round.unfit[i])
+			}
+		}
+		sorted, rejected = s.withoutDeferred(round.refuseUnfit(rest, rejected))
 		slices.SortFunc(sorted, compareForAppend)
 	}
 	for _, r := range sorted {

@@ -216,17 +216,33 @@ func (s *readingStream) prepare(ctx context.Context, snapshot backend.Snapshot, 
 			return nil, nil, err
 		}
 	}
-	sorted, rejected := setAside(readings, snapshot)
+	sorted, rejected := s.withoutDeferred(setAside(readings, snapshot))
 	s.oldest.noteReadings(sorted)
 	inTurn(cpu.From(ctx), func() { sortForAppend(sorted) })
 	return sorted, rejected, nil
+}
+
+// withoutDeferred refuses the readings of the sensors that the request has had refused before. It keeps the others in order.
+func (s *readingStream) withoutDeferred(readings []backend.Reading, rejected []rejectedReading) ([]backend.Reading, []rejectedReading) {
+	if s.options.Deferred.IsEmpty() {
+		return readings, rejected
+	}
+	var others []backend.Reading
+	for i := range readings {
+		if s.options.Deferred.Has(&readings[i]) {
+			rejected = append(rejected, rejectedReading{readings[i], backend.RejectedNoRoom})
+		} else {
+			others = append(others, readings[i])
+		}
+	}
+	return others, rejected
 }
 
 // appendWaves sends all readings, a chunk of each device at a time, and collects in all what became of them.
 // isGuarded says that they are one wave, whose statuses are yet to be checked if their devices have late readings.
 func (s *readingStream) appendWaves(ctx context.Context, snapshot backend.Snapshot, all *appends, isGuarded bool, rejected []rejectedReading) (_ []rejectedReading, err error) {
 	for rest, hold := all.readings, s.window(snapshot.Catalog); len(rest) > 0 && err == nil; hold, isGuarded = 0, false {
-		wave := appends{task: all.task, terms: all.terms, small: all.small, returnsRefused: all.returnsRefused}
+		wave := appends{task: all.task, terms: all.terms, small: all.small, returnsRefused: all.returnsRefused, deferred: s.options.Deferred}
 		wave.terms.Guard = s.guard()
 		if wave.readings, rest = rest, nil; !all.small {
 			wave.readings, rest = asSaved.firstChunks(wave.readings)
@@ -243,6 +259,7 @@ func (s *readingStream) appendWaves(ctx context.Context, snapshot backend.Snapsh
 			return nil, err
 		}
 		all.skipped, all.refused = append(all.skipped, wave.skipped...), append(all.refused, wave.refused...)
+		rest, rejected = s.withoutDeferred(rest, rejected)
 		if len(wave.held) == 0 {
 			continue
 		}
@@ -349,6 +366,7 @@ type appends struct {
 	// refused holds those of new sensors that a leader had no room for.
 	refused        []backend.Rejection
 	returnsRefused bool
+	deferred       *backend.DeferredSensors
 }
 
 func readingsFrom(sorted []backend.Reading, key keys.Key) []backend.Reading {
@@ -394,6 +412,7 @@ func (a *appends) Applied(covered keys.Span, result *command.Result, _ topology.
 		a.skipped = append(a.skipped, sent[position])
 	}
 	for _, position := range result.Refused {
+		a.deferred.Add(&sent[position])
 		a.refused = append(a.refused, refusalOf(&sent[position], a.returnsRefused))
 	}
 	return nil

@@ -77,6 +77,8 @@ func (b *bodyReader) open(r *http.Request, task *cpu.Task, reservation memory.Re
 	}
 }
 
+func (b *bodyReader) isCompressed() bool { return b.text == &b.gzip }
+
 // fill adds text to a buffer until that holds limit bytes, and reports whether the text ended before.
 func (b *bodyReader) fill(buffer *[]byte, limit int) (ended bool, _ *statusError) {
 	defer b.sent.task.Pause()
@@ -104,7 +106,7 @@ func (b *bodyReader) Read(into []byte) (int, error) {
 	if refusal := b.memory.Resize(bytesPerBodyByte * min(b.length, MaxBodyBytes)); refusal != nil {
 		return 0, refusal
 	}
-	if err == nil && b.text == &b.gzip {
+	if err == nil && b.isCompressed() {
 		err = b.sent.task.Yield()
 		b.sent.failed = b.sent.failed || err != nil
 	}

@@ -15,6 +15,7 @@ import (
 //
 // A later part may show that the sender must keep the post, and each try gives a line with no timestamp another time.
 // So from the first part that may have such a line, all wait on disk until the last has been read.
+// All parts of a gzip stream wait so, since only its end shows whether their text is what was sent.
 func (a *api) saveParts(ctx context.Context, w http.ResponseWriter, p *post, d *decoding) *statusError {
 	held := heldParts{disk: a.Spools}
 	defer held.close()
@@ -30,7 +31,7 @@ func (a *api) saveParts(ctx context.Context, w http.ResponseWriter, p *post, d *
 		rules.Now = a.Schema.Now()
 		mayBeUntimed, isForbidden := d.decoder.Preview(&p.task, part, rules)
 		p.Forbidden = p.Forbidden || isForbidden
-		if !mayBeUntimed && held.file == nil {
+		if !mayBeUntimed && held.file == nil && !p.body.isCompressed() {
 			if failed := a.save(ctx, p, &d.decoder, part); failed != nil {
 				return failed
 			}
@@ -78,7 +79,7 @@ func (a *api) saveHeld(ctx context.Context, p *post, d *decoding, held *heldPart
 }
 
 func cannotHold(cause error) *statusError {
-	return unavailable(fmt.Errorf("a body of over %d MiB with lines that lack a timestamp or a table waits in a temporary file, which failed (%w)", MaxBodyBytes>>20, cause))
+	return unavailable(fmt.Errorf("a body of over %d MiB that is gzipped, or has lines that lack a timestamp or a table, waits in a temporary file, which failed (%w)", MaxBodyBytes>>20, cause))
 }
 
 // heldParts is the parts of a body that wait in a temporary file. That is nil until there is one.

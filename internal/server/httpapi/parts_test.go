@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"bytes"
+	"compress/gzip"
 	"context"
 	"io"
 	"net/http/httptest"
@@ -66,6 +68,29 @@ func TestALongPostThatItsSenderKeepsSavesNoLineWithoutATimestamp(t *testing.T) {
 		a.serveWrite(got, httptest.NewRequest("POST", "/write", body), from)
 		if saved := strings.Join(writer.sensors, " "); got.Code != c.status || saved != c.saved {
 			t.Errorf("with %s, %q is saved, and the post got %d %s", name, saved, got.Code, got.Body)
+		}
+	}
+}
+
+func TestALongGzipStreamThatIsBrokenAtItsEndSavesNothing(t *testing.T) {
+	tier.Long(t)
+	const line = "readings,plant=p,line=l,device=d s=1 1\n"
+	var body bytes.Buffer
+	packer, _ := gzip.NewWriterLevel(&body, gzip.BestSpeed)
+	_, _ = io.WriteString(packer, line+strings.Repeat(strings.Repeat("#", 1<<20)+"\n", MaxBodyBytes>>20+1)+line)
+	packer.Close()
+	broken := bytes.Clone(body.Bytes())
+	broken[len(broken)-5]++ // This is in its checksum.
+	for status, each := range map[int]struct {
+		body  []byte
+		saved int
+	}{204: {body.Bytes(), 2}, 400: {broken, 0}} {
+		a, from := newBareAPI(t)
+		writer, got, request := new(noting), httptest.NewRecorder(), httptest.NewRequest("POST", "/write", bytes.NewReader(each.body))
+		a.Saver.Writer = writer
+		request.Header.Set("Content-Encoding", "gzip")
+		if a.serveWrite(got, request, from); got.Code != status || len(writer.sensors) != each.saved {
+			t.Errorf("%d readings are saved, and the post got %d %s", len(writer.sensors), got.Code, got.Body)
 		}
 	}
 }

@@ -72,6 +72,7 @@ type Post struct {
 	Outcome
 	// linesBefore counts the lines of earlier parts.
 	linesBefore int
+	deferred    backend.DeferredSensors
 	// hosts has, for some plants, a device that has taken one of its readings.
 	hosts map[string]keys.Key
 }
@@ -117,6 +118,9 @@ func (s *Saver) write(ctx context.Context, p *Post, pieces iter.Seq[*lineproto.B
 		var rejections []backend.Rejection
 		p.Untimed = untimedBefore + piece.Untimed
 		options.ReturnsRefused = p.Untimed > 0 && !p.Itemized
+		if options.Deferred = &p.deferred; options.ReturnsRefused {
+			options.Deferred = nil
+		}
 		// Its sender will keep all of it, so each try would store those lines once more. Later parts wait too, or they would make this one late.
 		if p.withheld || options.ReturnsRefused && (isKeptBySender || piece.Forbidden) {
 			p.withheld, p.Untimed = true, untimedBefore

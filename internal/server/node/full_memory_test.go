@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tests/tier"
 )
@@ -66,6 +67,14 @@ func TestANodeWithNoRoomLeavesNewSensorsWithTheirSender(t *testing.T) {
 	} {
 		await(func(int) string { return line }, want)
 	}
+
+	// The newer readings of such a sensor come in a further piece, and would make the deferred ones late.
+	var long strings.Builder
+	const longLines = backend.AtomicReadings + 10
+	for i := range longLines {
+		fmt.Fprintf(&long, "%s%s s=3 %d\n", known, map[int]string{0: ",quality=Uncertain"}[i], 1000000002+i)
+	}
+	await(func(int) string { return long.String() }, postReply{http.StatusServiceUnavailable, 0, 0, longLines})
 
 	// With no timestamps it cannot be sent again, so all of it is kept.
 	await(func(int) string { return strings.ReplaceAll(mixed, "@", "") }, postReply{http.StatusBadRequest, 1, 5, 0})

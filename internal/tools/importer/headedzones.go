@@ -35,7 +35,7 @@ type headedZone struct {
 	zones []*types.Zone
 }
 
-// headedZones returns what the heading, the units and the type of a column say.
+// headedZones returns what the titles say, and the heading, the units and the type of a column.
 func (s *sheet) headedZones(column int) (all []headedZone) {
 	if s.OverrideZone || column < 0 {
 		return nil
@@ -55,6 +55,8 @@ func (s *sheet) headedZones(column int) (all []headedZone) {
 	for _, r := range s.preamble {
 		if r.line > s.header.line {
 			add(fmt.Sprintf("the unit %q", r.cell(column)), zonesInHeading("("+r.cell(column)+")")...)
+		} else {
+			add(fmt.Sprintf("the title in line %d", r.line), zonesInTitle(r)...)
 		}
 	}
 	if s.isOfKind(column, parquetcsv.UTCClock) {

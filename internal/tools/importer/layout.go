@@ -68,7 +68,7 @@ func newLayout(s *sheet, allText bool) (*layout, error) {
 		}
 	}
 	s.identityOf = l.identity
-	return l, cmp.Or(l.findValues(chosen, allText), l.checkDailyRows(), l.checkTurns())
+	return l, cmp.Or(l.findValues(chosen, allText), l.checkDailyRows(), l.checkHourHeadings(), l.checkTurns())
 }
 
 // take gives a column, which may be -1, a use, and returns it.

@@ -170,3 +170,46 @@ func TestStatusesThatDifferAreUnderstoodOrDeclaredOrRefused(t *testing.T) {
 		reading{"time,v,Quality\n" + pastTheSample("%d,0,1\n") + "1710324000,1,0\n", refused, nil},
 	)...)
 }
+
+func TestAZoneUnderAnyHeadingIsUsedOrRefused(t *testing.T) {
+	t.Parallel()
+	const refused = "!may hold the zone"
+	file := func(heading, zone string) string {
+		return fmt.Sprintf("time,%s,v\n2024-03-13 10:00,%s,1\n", heading, zone)
+	}
+	var cases []reading
+	for _, zone := range []string{"US/Central", "Etc/GMT+5", "Central Standard Time", "JST", "-0500"} {
+		cases = append(cases, reading{file("Wo", zone), refused, nil})
+	}
+	for _, heading := range []string{"utc_offset_min", "TimeZoneOffset", "tz offset (h)", "Offset to UTC"} {
+		cases = append(cases, reading{file(heading, "-300"), refused, nil})
+	}
+	hours := "date"
+	for hour := range 24 {
+		hours += fmt.Sprintf(",H%02d", hour)
+	}
+	expect(t, " HH24:MI", append(cases,
+		reading{file("Wo", "America/Chicago"), "v 15:00=1", nil},
+		reading{file("Wo", "US/Central"), "v 15:00=1", inZone("US/Central")},
+		reading{file("Wo", "Poland"), "v 10:00=1", nil},
+		reading{file("unit", "l/s"), "v 10:00=1", nil},
+		reading{"time,Wo,v\n2024-03-13T10:00Z,JST,1\n", "v 10:00=1", nil},
+		reading{"date,timezone,v\n2024-03-13,America/Chicago,1\n", refused, nil},
+		reading{"Time zone: America/Chicago\n\ntime,v\n2024-03-13 10:00,1\n", "!the title in line 1 names another zone", nil},
+		reading{"Time zone: America/Chicago\n\ntime,v\n2024-03-13 10:00,1\n", "v 15:00=1", inZone("America/Chicago")},
+		reading{hours + "\n2024-03-13" + strings.Repeat(",1.5", 24) + "\n", "!may be their hours", nil},
+		reading{"sensor,2024-03-13 10:00,2024-03-13 10:01\ntemp,20.5,21\n", "!the headings are times", nil},
+	)...)
+}
+
+func TestABadStatusUnderAnUnknownHeadingRefusesTheFile(t *testing.T) {
+	t.Parallel()
+	expect(t, "",
+		reading{withStatuses("time,v,Q", "192", "192", "0"), "!--quality-codes", nil},
+		reading{withStatuses("time,v,Q", "192", "192", "24"), "!has the bad quality 24", nil},
+		reading{withStatuses("time,v,Q", "0", "0", "2156658688"), "!has the bad quality", nil},
+		reading{withStatuses("time,v,Zustand", "Bad", "Bad"), "!--column quality", nil},
+		reading{withStatuses("time,Tag,value,Zustand", "Bad"), "!--column quality", nil},
+		reading{withStatuses("time,v,Q", "192", "192", "140"), "Q=192; Q=192; Q=140; v=1; v=1; v=1", nil},
+		reading{withStatuses("time,v,Q", "192", "192", "0"), "Q=192; Q=192; v=1; v=1; v=1", sensors("v", "Q")})
+}

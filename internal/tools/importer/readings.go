@@ -177,7 +177,9 @@ func (d *readingsDecoder) checkSteady(key cellKey, text string) error {
 	if !seen {
 		earlier, seen = d.shared.LoadOrStore(cellKey{key.column, cloned(key.Sensor)}, strings.Clone(text))
 	}
-	if !seen {
+	if !seen && !d.isStatusColumn(key.column) && quality.IsSurelyStatus(text) && d.codes.IsBad(text) {
+		return errState(d.headings[key.column], text)
+	} else if !seen {
 		return d.agreeOnSteady(key, text)
 	} else if earlier != text {
 		return errUnsteady(d.headings[key.column], earlier.(string), text)

@@ -90,6 +90,8 @@ func (im *Importer) loadSheet(ctx context.Context, sample string, text io.Reader
 	}
 	if header == nil && jsonStart.MatchString(sample) {
 		return errors.New("the file is JSON; convert it to CSV, Parquet or line protocol")
+	} else if header == nil && hasTimesForHeadings(sample) {
+		return errors.New("the headings are times; turn the table so that each time has a row")
 	} else if header == nil {
 		return fmt.Errorf("no row near the top, or at --header-line, has headings for %s; add a header, or name the file's columns with --column, as in --column ts=Heading", o.Table)
 	} else if header.err != nil {

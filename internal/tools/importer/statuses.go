@@ -101,7 +101,7 @@ func (l *layout) findStatuses(areOpen bool) error {
 	return err
 }
 
-// findStrays marks the statuses that would speak of no reading, and watches the other columns that are headed like one.
+// findStrays marks the statuses that would speak of no reading, and watches the other columns that are headed or filled like one.
 func (l *layout) findStrays() {
 	listed, _ := l.findAll(slices.Concat(l.SensorColumns, l.Ignore, slices.Collect(maps.Values(l.Columns)))...)
 	isKey := func(column int) bool {
@@ -125,14 +125,29 @@ func (l *layout) findStrays() {
 		}
 	}
 	for column, heading := range l.headings {
-		if vocabulary.HintsAtStatus(heading) && !isKey(column) && !slices.Contains(listed, column) && !slices.Equal(l.values, []int{column}) &&
-			!slices.ContainsFunc(l.statuses, func(c statusColumn) bool { return c.column == column }) {
+		isOpen := !isKey(column) && !slices.Contains(listed, column) && !slices.Equal(l.values, []int{column}) && !l.isStatusColumn(column)
+		if isOpen && (vocabulary.HintsAtStatus(heading) || l.SensorColumns == nil && l.hasOnlyCodes(column)) {
 			cells := slices.Compact(l.cells(column))
 			hasCodes := l.QualityCodes != quality.Unstated || slices.ContainsFunc(cells, quality.IsClassicGood) || slices.ContainsFunc(cells, quality.IsSurelyStatus)
 			hasOthers := slices.ContainsFunc(cells, func(cell string) bool { return quality.IsMeasurement(cell) || !quality.Known(cell) })
 			l.statuses = append(l.statuses, statusColumn{column: column, owner: -1, isStray: true, isSensor: hasOthers, mayBeOther: !hasCodes})
 		}
 	}
+}
+
+func (l *layout) isStatusColumn(column int) bool {
+	return slices.ContainsFunc(l.statuses, func(c statusColumn) bool { return c.column == column })
+}
+
+// hasOnlyCodes reports whether a column of numbers is mostly OPC DA's 192, or has a bad code of OPC UA among zeros.
+func (l *layout) hasOnlyCodes(column int) bool {
+	isClassic := l.mostly(column, func(cell string) bool { return cell == "192" })
+	if !isClassic && !l.mostly(column, func(cell string) bool { return cell == "0" }) {
+		return false
+	}
+	cells := slices.Compact(slices.Sorted(slices.Values(l.cells(column))))
+	isOther := func(cell string) bool { return !isNumeral(cell) || !quality.Unstated.Understands(cell) }
+	return !slices.ContainsFunc(cells, isOther) && (isClassic || slices.ContainsFunc(cells, quality.IsSurelyStatus))
 }
 
 func errCodes(heading, cell string) error {

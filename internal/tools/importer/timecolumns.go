@@ -75,7 +75,7 @@ func (l *layout) findTime() error {
 	if err != nil {
 		return err
 	}
-	return l.checkOtherTimes()
+	return cmp.Or(l.checkOtherTimes(), l.checkStrayZones())
 }
 
 func (l *layout) addPiece(column int, format string) {
