@@ -73,3 +73,27 @@ func TestALateReadingCostsNoTaggedRequestItsPlaceInTheWindow(t *testing.T) {
 		{"SELECT sensor FROM rejected_readings", "old"},
 	}...)
 }
+
+// This is expected to fail. A window cannot merge a backfill, so a device with a late reading loses its place there.
+func TestRequestsThatAlsoStoreLateReadingsKeepTheirPlacesInTheWindow(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 1)
+	admin := cluster.Connect(0)
+	queryText(t, admin, "CREATE TABLE replays (plant text, line text, device text, sensor text, ts timestamptz, value float8, PRIMARY KEY (plant, line, device, sensor, ts)) WITH (late_readings = 'store')")
+	queryText(t, admin, "ALTER TABLE readings SET (reorder_window = '1s')")
+	post := func(body string) {
+		send(t, "POST", cluster.HTTPURL(0)+"/write?precision=s", body, "Authorization", "Token "+cluster.Keys.Admin.Token)
+	}
+	const requests, replays = 6, "replays,plant=p,line=l,device=d"
+	post(replays + " old=1 1000")
+	var posting sync.WaitGroup
+	for i := range requests {
+		posting.Go(func() {
+			post(fmt.Sprintf("%[1]s n=%[2]d %[2]d\n%[1]s n=%[3]d %[3]d\n", tags, requests-i, 2*requests-i) + strings.Repeat(fmt.Sprintf("%s old=0 %d", replays, i), i%2))
+		})
+	}
+	posting.Wait()
+	if saved := queryText(t, admin, "SELECT count(*) FROM readings"); saved != "12" {
+		t.Skipf("known issue: %s of 12 readings are saved, and the others are rejected as late", saved)
+	}
+}

@@ -37,7 +37,8 @@ func TestTitlesAndUnitsNameNoSensor(t *testing.T) {
 	for head, want := range map[string]string{
 		"Time zone,UTC\nDate/Time,Temp °C":         "Temp °C=1",
 		"Sample time,60 s\nTime (UTC),Humidity %":  "Humidity %=1",
-		"Zeitzone,Europe/Berlin\nZeitstempel,T °C": "T °C=1",
+		"Zeitzone,Europe/Berlin\nZeitstempel,T °C": "!--time-zone Europe/Berlin",
+		"Zeitzone,Etc/UTC\nZeitstempel,T °C":       "T °C=1",
 		"Time zone,UTC\nRecorded,Speed":            "!--header-line",
 		"Logger,Hall 3\nLogged,Temp °C":            "!--header-line",
 		"Location,Hall\n,Temp (°C)":                "!--header-line",
