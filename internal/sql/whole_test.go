@@ -1,10 +1,15 @@
 package sql_test
 
 import (
+	"context"
+	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 
+	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -96,6 +101,38 @@ func runAgain(t *testing.T, migration string) {
 				expect(t, other, "SELECT * FROM jobs WHERE id = 2", "2|5|{it's}")
 			}
 			expect(t, other, "SELECT * FROM jobs WHERE id = 1", "1|80|{it's}")
+		})
+	}
+}
+
+// A real node caches the receipts, and searches them once they are many.
+func TestAMigrationIsSeenWholeAfterManyOthers(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	const migrations = 300
+	c := nodetest.Start(t, 1)
+	c.Await(0, "", "CREATE TABLE IF NOT EXISTS jobs (id int PRIMARY KEY, hours int)")
+	c.Await(0, "", "CREATE TABLE IF NOT EXISTS done (id int PRIMARY KEY)")
+	c.Await(0, "", fmt.Sprintf("INSERT INTO jobs SELECT generate_series(1, %d) ON CONFLICT DO NOTHING", migrations))
+	writer, reader := c.Connect(0), c.Connect(0)
+	var ended atomic.Bool
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer ended.Store(true)
+	reading.Go(func() {
+		for !ended.Load() && !t.Failed() {
+			// A refusal is no wrong answer.
+			var total int
+			if reader.QueryRow(t.Context(), "SELECT (SELECT count(*) FROM jobs) + count(*) FROM done").Scan(&total) == nil && total != migrations {
+				t.Errorf("a query counted %d of %d rows", total, migrations)
+			}
+		}
+	})
+	for id := 1; id <= migrations && !t.Failed(); id++ {
+		c.Eventually(func(context.Context) error {
+			_, err := writer.Exec(t.Context(), fmt.Sprintf(
+				"ALTER TABLE jobs ALTER hours TYPE int USING 1; INSERT INTO done SELECT id FROM jobs WHERE id = %d; DELETE FROM jobs WHERE id = %[1]d", id))
+			return err
 		})
 	}
 }

@@ -16,8 +16,10 @@ The first version kept the migration's own default. A reviewer dropped that afte
 | Wait for any pending commit | Queries would wait up to 15 s for a dead node, even if it had committed nothing |
 | Ask for the verdict by a write that must fail, as sequences are read | Dashboards would abort the commit whose intent they met |
 | Plan against the pending definitions | A third kind of catalog, which writes and caches would have to know |
-| **A receipt that a query can read** | Chosen. It is one more row, which 0.6.0 ignores. A commit by a node of 0.6.0 has none, and is seen as before |
+| **A receipt that a query can read** | Chosen. It is one more row, from cluster version 8. Until finalizing, a commit is seen as before |
 
-**Tests.** `TestAMigrationIsSeenWholeOrNotAtAllAtEveryStepOfItsCommit`, `TestAMigrationWhoseNodeDiedCanBeRunAgain`.
+The receipts first lay among the sequences' counters and the verdicts, whose keys are not their columns. From 128 rows a cached scan searches by the columns, and so missed them: a reviewer saw the bug again from a cluster's 64th migration. They now have a table of their own.
+
+**Tests.** `TestAMigrationIsSeenWholeOrNotAtAllAtEveryStepOfItsCommit`, `TestAMigrationIsSeenWholeAfterManyOthers`, `TestAMigrationWhoseNodeDiedCanBeRunAgain`.
 
 **Cost.** None unless a commit with rows and definitions is pending. The readers of its tables then make one more read, and cannot start on a guessed snapshot.

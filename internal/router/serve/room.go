@@ -106,7 +106,9 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 		}
 	case command.Commit, command.Prepare, command.Insert:
 		// A commit that only frees space may need one of the engine's own rows.
-		addsRow := func(m backend.Mutation) bool { return m.New != nil && m.Table != catalog.SequenceTable }
+		addsRow := func(m backend.Mutation) bool {
+			return m.New != nil && m.Table != catalog.SequenceTable && m.Table != catalog.ReceiptTable
+		}
 		takesMemory := func(m backend.Mutation) bool {
 			return addsRow(m) && (len(encoded) >= largeChangeBytes || !data.Knows([]byte(m.Device), 0, ""))
 		}

@@ -15,6 +15,7 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/version"
 )
 
 // saver stores a transaction's work. Definitions, rows and readings cannot share one atomic write, so
@@ -226,8 +227,9 @@ func (v *saver) saveWrites(ctx context.Context) error {
 	if decides {
 		m := verdict(v.Pending.key, verdictCommitted)
 		v.Writes.SetRow(MutationID(&m), m)
-		receipt := receiptRow(v.Pending.key)
-		v.Writes.SetRow(Identify(receipts, receipt), backend.Mutation{New: receipt})
+		if receipt := receiptRow(v.Pending.key); v.Base.ClusterVersion >= version.V8 {
+			v.Writes.SetRow(Identify(receipts, receipt), backend.Mutation{New: receipt})
+		}
 	}
 	err := v.saveOwnRows(ctx, third)
 	if decides {

@@ -13,20 +13,16 @@ import (
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // A commit's rows are stored a step before its definitions, so a snapshot can have the one without the other. A reader that those
 // definitions concern looks for the commit's receipt among the rows. If it is there, the reader sees the last step taken, and starts again.
 
-// receipts has a row for each commit with a verdict. The verdict's own key is none that a query can look up.
-var receipts = &catalog.Table{
-	ID: catalog.SequenceTable, Kind: catalog.GlobalTable, PrimaryKey: []int{0, 1},
-	Columns: []catalog.Column{{Type: types.Text}, {Type: types.Int8}},
-}
+// receipts has a row for each commit with a verdict, from cluster version 8. The verdict lies among rows that no query can read.
+var receipts = &catalog.Table{ID: catalog.ReceiptTable, Kind: catalog.GlobalTable, PrimaryKey: []int{0}, Columns: []catalog.Column{{Type: types.Int8}}}
 
-func receiptRow(key uint64) []types.Value {
-	return []types.Value{types.NewText("receipt"), types.NewInt(int64(key))}
-}
+func receiptRow(key uint64) []types.Value { return []types.Value{types.NewInt(int64(key))} }
 
 // lastStepWait is how long a reader leaves the last step to the commit itself.
 const lastStepWait = 200 * time.Millisecond
@@ -37,8 +33,11 @@ type Concern func(relation string) bool
 // Everything is the Concern of a reader that cannot tell.
 func Everything(string) bool { return true }
 
-// Redefining lists the pending commits, other than own, that will change what a reader depends on.
+// Redefining lists the pending commits, other than own, that will change what a reader depends on, and that may have receipts.
 func Redefining(c *catalog.Catalog, own uint64, concerns Concern) (keys []uint64) {
+	if c.ClusterVersion < version.V8 {
+		return nil
+	}
 	for key, p := range c.Pending {
 		for name := range p.Changes.Relations {
 			if key != own && concerns(name) {

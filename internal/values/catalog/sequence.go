@@ -11,6 +11,10 @@ import (
 // commits agree. No catalog issues its id.
 const SequenceTable TableID = 1 << 28
 
+// ReceiptTable is a small table with the key of each commit that has stored rows ahead of its definitions.
+// It needs cluster version 8. No catalog comes to issue its id.
+const ReceiptTable = upgradedID - 1
+
 // SequenceNameOption is the namespace of the options with which CREATE TABLE names its columns' sequences,
 // as in WITH (sequence_name.id = 't_id_seq1').
 const SequenceNameOption = "sequence_name"
