@@ -16,7 +16,8 @@ import (
 func TestPostsThatFindNoMajorityCountAsErrors(t *testing.T) {
 	tier.Long(t)
 	cluster := nodetest.Start(t, 3)
-	cluster.AwaitReplication()
+	// A node that was last heard to hold nothing has no part in the figures.
+	cluster.Await(0, "3", "SELECT count(*) FROM shoal.nodes WHERE replicas > 0")
 	cluster.Crash(1, 2)
 	overview := func() (o console.Overview) {
 		call(t, "POST", cluster.HTTPURL(0)+"/write", cluster.Keys.Admin.Token, "readings,plant=p,line=l,device=d s=1", new(any))

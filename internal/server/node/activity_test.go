@@ -181,6 +181,22 @@ func TestIdleCursorsLoseTheirMemoryOnlyWhenOthersNeedIt(t *testing.T) {
 	s.expect(idle, "COMMIT", pgerrcode.OutOfMemory)
 }
 
+func TestAClientOnASlowLinkLearnsThatItsMessageCannotFit(t *testing.T) {
+	s := startSessions(t, 1, func(config *node.Config) { config.MemoryBytes = 256 << 20 })
+	conn := s.login("ann", 0).PgConn()
+	message, _ := (&pgproto3.Query{String: strings.Repeat(" ", 40<<20)}).Encode(nil)
+	for i, half := range [][]byte{message[:20<<20], message[20<<20:]} {
+		// This is longer than a last error may take to send.
+		time.Sleep(time.Duration(i) * 2 * time.Second)
+		if _, err := conn.Conn().Write(half); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := conn.ReceiveMessage(t.Context()); client.Code(err) != sqlstate.PastLimit {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAMessageThatCannotFitIsRefusedByName(t *testing.T) {
 	s := startSessions(t, 1, func(config *node.Config) { config.MemoryBytes = 256 << 20 })
 	_, err := s.login("ann", 0).Exec(t.Context(), "SELECT length($1::text)", strings.Repeat("x", 40<<20))

@@ -33,6 +33,8 @@ const (
 	pieceBytes = 128 << 10
 	// farewellTimeout bounds the sending of a connection's last error.
 	farewellTimeout = time.Second
+	// discardTimeout bounds the arrival of the rest of a refused message, which may be large and come over a slow link.
+	discardTimeout = time.Minute
 )
 
 // connection is one client.

@@ -60,9 +60,11 @@ func (c *connection) flush() error {
 func (c *connection) sayFarewell(err error) {
 	c.broken = nil
 	c.sendError("FATAL", err)
-	defer time.AfterFunc(farewellTimeout, c.raw.Break).Stop()
+	timeout := time.AfterFunc(farewellTimeout, c.raw.Break)
+	defer timeout.Stop()
 	if c.flush() == nil && c.in.refusedBytes > 0 {
 		// Closing with input unread would reset the connection, and the client would lose the error.
+		timeout.Reset(discardTimeout)
 		_, _ = io.CopyN(io.Discard, c.socket, int64(c.in.refusedBytes))
 	}
 }
