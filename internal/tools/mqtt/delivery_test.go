@@ -253,12 +253,15 @@ func TestASubscriptionOfQoS0IsRefusedUnlessItIsAllowed(t *testing.T) {
 func TestAMessageThatFitsNoPostStopsNoOther(t *testing.T) {
 	tier.Long(t)
 	r := newRig(t, "line", "+/+/+")
+	kept := r.countUnreadable()
 	client := r.mustStart()
 	// Its lines must be sorted before they are parted.
 	client.Send("p/l/d", "readings a=3 1710324003000000000\nreadings image=\""+strings.Repeat("A", 65<<20)+"\" 1710324002000000000\nreadings a=1 1710324001000000000")
 	client.Send("p/l/d", "readings a=4 1710324004000000000")
 	r.await(everything, "p/l/d a 1 1", "p/l/d a 3 3", "p/l/d a 4 4")
-	r.awaitRefused("too large", "over 64 KiB")
+	if r.awaitRefused("too large", "over 64 KiB"); kept.Load() < 65<<20 {
+		t.Errorf("%d bytes are kept", kept.Load())
+	}
 }
 
 func TestASessionThatTheBrokerDoesNotKeepIsReported(t *testing.T) {

@@ -16,12 +16,9 @@ import (
 	"shoal/internal/tools/bridge"
 )
 
-func TestAMessageOfAnySizeIsKeptWholeAndCostsOnlyItself(t *testing.T) {
-	tier.Long(t)
-	const imageBytes = 97 << 20
-	r := newRig(t, "json", "+/+/+")
-	// A cluster in memory would hold it many times over.
-	var kept atomic.Int64
+// countUnreadable has the bytes of unreadable messages counted and not stored. A cluster in memory would hold them many times over.
+func (r *rig) countUnreadable() *atomic.Int64 {
+	kept := new(atomic.Int64)
 	counter, _ := r.proxy(func(w http.ResponseWriter, request *http.Request) bool {
 		isUnreadable := slices.Contains(request.URL.Query()["reject"], "unreadable")
 		if isUnreadable {
@@ -32,6 +29,14 @@ func TestAMessageOfAnySizeIsKeptWholeAndCostsOnlyItself(t *testing.T) {
 		return isUnreadable
 	}, nil)
 	r.config.Cluster.URLs = []string{counter}
+	return kept
+}
+
+func TestAMessageOfAnySizeIsKeptWholeAndCostsOnlyItself(t *testing.T) {
+	tier.Long(t)
+	const imageBytes = 97 << 20
+	r := newRig(t, "json", "+/+/+")
+	kept := r.countUnreadable()
 	client := r.mustStart()
 	client.Send("p/l/d", `{"ts": 1710324000, "image": "`+strings.Repeat("A", imageBytes)+`"}`)
 	client.Send("p/l/d", `{"ts": 1710324001, "a": 1}`)
