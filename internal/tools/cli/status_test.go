@@ -95,3 +95,22 @@ func TestStatusGivesTheCommandThatEndsAWait(t *testing.T) {
 	cluster.Await(1, "0", "SELECT count(*) FROM readings")
 	await("Nodes that cannot prove their disks current: none", status...)
 }
+
+func TestStatusNamesAViewThatIsFailing(t *testing.T) {
+	cluster, program := nodetest.Start(t, 1), clitest.Program(t)
+	for _, statement := range []string{
+		"CREATE TABLE limits (most int PRIMARY KEY)", "INSERT INTO limits VALUES (0)",
+		"CREATE MATERIALIZED VIEW shares WITH (refresh = '50ms') AS SELECT 1 / most AS share FROM limits",
+	} {
+		if _, err := cluster.Connect(0).Exec(t.Context(), statement); err != nil {
+			t.Fatal(err)
+		}
+	}
+	cluster.Eventually(func(ctx context.Context) error {
+		output, err := exec.CommandContext(ctx, program, "status", "--url", cluster.SQLURL(0)).CombinedOutput()
+		if err != nil || !strings.Contains(string(output), "the view shares is not being refreshed: division by zero") {
+			return fmt.Errorf("status gave %s, %w", output, err)
+		}
+		return nil
+	})
+}
