@@ -157,7 +157,7 @@ func (e *excerpt) take(ctx context.Context, store *staging, m *Manifest) (err er
 	for i := range m.Parts {
 		m.Parts[i].Table = e.as
 	}
-	m.Definitions, m.Extended, m.loosened = e.definitions, true, nil
+	m.Definitions, m.Extended, m.loosened, m.referring = e.definitions, true, nil, nil
 	return err
 }
 

@@ -42,6 +42,8 @@ type Follower struct {
 
 	store    objects.Store
 	progress *progress
+	// inherited names the backup that was the newest at the start.
+	inherited string
 }
 
 // progress is shared by the followings of all backups.
@@ -112,6 +114,7 @@ func (f *Follower) run(ctx context.Context) error {
 	all.Go(func() { f.reportLag(ctx) })
 	var current *following
 	var failed time.Time
+	ended := make(chan struct{}, 1)
 	for {
 		base, err := f.newest(ctx, current)
 		if err == nil && (base == nil || current != nil && base == current.base && current.isSpent(f.Every) && time.Since(failed) > backupRetryAfter) {
@@ -134,11 +137,20 @@ func (f *Follower) run(ctx context.Context) error {
 			all.Go(func() {
 				if err := next.run(own); err != nil {
 					stop(err)
+				} else if next.isBroken.Load() {
+					select {
+					case ended <- struct{}{}:
+					default:
+					}
 				}
 			})
 			current = next
 		}
-		wait.Sleep(ctx, min(lookEvery, f.Every))
+		select {
+		case <-ctx.Done():
+		case <-ended:
+		case <-time.After(min(lookEvery, f.Every)):
+		}
 	}
 }
 
@@ -149,7 +161,9 @@ func (f *Follower) start(ctx context.Context) error {
 		return err
 	}
 	defer dest.lock.release()
-	f.store = dest.store
+	if f.store = dest.store; len(dest.follows) > 0 {
+		f.inherited = dest.follows[len(dest.follows)-1]
+	}
 	if err := dest.claim(ctx, f.Target, f.TakeOver); err != nil {
 		return err
 	}

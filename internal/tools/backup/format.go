@@ -91,6 +91,8 @@ type Manifest struct {
 	version uint32
 	// loosened has what a restore leaves out of the definitions, since the rows do not pass it.
 	loosened []error
+	// referring has the foreign keys that narrow has taken out, and that refer to a table which it has left.
+	referring []referringKey
 	// only, if set, is the one table whose data is wanted.
 	only string
 }

@@ -24,13 +24,17 @@ var (
 // isMarked reports whether a moment's follower has left a mark for it.
 func (m *Manifest) isMarked() bool { return m.Follower != "" && m.Moment.Version >= version.V8 }
 
-// checkStart fails if the last moment may be of another history, and no mark can tell.
+// checkStart fails if the last moment may be of another history, and no mark can tell. A backup that has come since the program's
+// start is of the history that it sees, or else two followers would answer each other's backups for ever.
 func (w *logWriter) checkStart(ctx context.Context) error {
 	switch {
 	case w.last.isMarked() || w.last.Follower == w.sampler.follower:
 		return nil
 	case w.last.Moment.Stamp != w.base.Moment.Stamp:
-		return errUnmarked
+		if w.base.name == w.inherited {
+			return errUnmarked
+		}
+		return nil
 	}
 	isOwn, err := ownsBackup(ctx, w.Target, w.base)
 	if err == nil && !isOwn {

@@ -145,3 +145,13 @@ func TestAFollowerNoticesThatOneOfItsFilesHasGone(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnmarkedLogCallsForANewBackupOnlyIfItWasThereAtTheStart(t *testing.T) {
+	for inherited, want := range map[string]error{"backups/base": errUnmarked, "backups/earlier": nil} {
+		w := logWriter{Follower: &Follower{inherited: inherited}, base: momentOf("", 10, 10), last: momentOf("other", 20, 10), sampler: &sampler{follower: "own"}}
+		w.base.name = "backups/base"
+		if err := w.checkStart(t.Context()); !errors.Is(err, want) {
+			t.Errorf("a follower that started on %s gives %v", inherited, err)
+		}
+	}
+}

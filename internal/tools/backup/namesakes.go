@@ -44,6 +44,51 @@ func (s *schemaMaker) keepRetentions(ctx context.Context, connection *pgx.Conn) 
 	return nil
 }
 
+// referringKey is a backup's foreign key of a table that is not restored, and that table as the backup has it.
+type referringKey struct{ key, child client.Definition }
+
+// restoreReferringKeys is for the keys that went with a dropped table. It adds one only if that can change no row and means what
+// it did, and returns the others. A table that the cluster still had has lost none but by the operator's choice.
+func (s *schemaMaker) restoreReferringKeys(ctx context.Context, connection *pgx.Conn) (omitted []error, _ error) {
+	if s.manifest.referring == nil {
+		return nil, nil
+	}
+	present, err := client.Definitions(ctx, connection)
+	for _, k := range s.manifest.referring {
+		r := ruleOf(k.key)
+		isThere := slices.ContainsFunc(present, func(d client.Definition) bool { return d.Kind == client.Rule && d.Name == k.key.Name })
+		switch {
+		case err != nil || isThere || !hasTable(present, r.table) || hasTable(s.found, r.parent):
+		case r.changesRows():
+			omitted = append(omitted, fmt.Errorf("%s: it would change rows of a table that was not restored", k.key.Statement))
+		case !slices.Contains(present, k.child):
+			omitted = append(omitted, fmt.Errorf("%s: that table has been altered since the backup", k.key.Statement))
+		default:
+			if _, err = connection.Exec(ctx, k.key.Statement); isRuleRefused(err) {
+				omitted, err = append(omitted, fmt.Errorf("%s: %w", k.key.Statement, err)), nil
+			}
+		}
+	}
+	return omitted, err
+}
+
+// reviewReferringKeys tells of those that the restore has added, and of those that it has left to the operator.
+func (s *schemaMaker) reviewReferringKeys(present []client.Definition) (advice []Advice) {
+	for _, k := range s.manifest.referring {
+		r := ruleOf(k.key)
+		isKey := func(d client.Definition) bool { return d.Kind == client.Rule && d.Name == k.key.Name }
+		switch {
+		case slices.ContainsFunc(s.found, isKey) || !hasTable(present, r.table):
+		case slices.ContainsFunc(present, isKey):
+			advice = append(advice, Advice{client.Quote(r.table) + " has the backup's foreign key to the restored table again",
+				"ALTER TABLE " + client.Table(r.table) + " DROP CONSTRAINT " + client.Quote(*r.name)})
+		case hasTable(s.found, r.parent):
+			advice = append(advice, Advice{client.Quote(r.table) + " lacks the backup's foreign key to the restored table", k.key.Statement})
+		}
+	}
+	return advice
+}
+
 // reviewReplaced ends a restore of some tables. It returns what those have lost, and refreshes the views that still show their former rows.
 func (s *schemaMaker) reviewReplaced(ctx context.Context, connection *pgx.Conn) (advice []Advice, _ error) {
 	present, err := client.Definitions(ctx, connection)
@@ -62,7 +107,7 @@ func (s *schemaMaker) reviewReplaced(ctx context.Context, connection *pgx.Conn) 
 	if err != nil {
 		return nil, err
 	}
-	return append(advice, stray...), refreshViews(ctx, connection, present, restored)
+	return slices.Concat(advice, s.reviewReferringKeys(present), stray), refreshViews(ctx, connection, present, restored)
 }
 
 // findStrayTokens returns those whose tag maps have followed a table that was renamed to make room.

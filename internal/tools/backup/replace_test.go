@@ -230,3 +230,23 @@ func TestARestoreNamesTheTokensThatWriteToTheTableThatWasPutAside(t *testing.T) 
 	mustRun(t, connection, manifest.Advice[0].Statement)
 	c.Await(0, "readings", "SELECT table_name FROM shoal.tag_maps")
 }
+
+func TestARestoreOfATablePutsNoDoubtfulKeyOnAnother(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ action, since string }{
+		"a cascade":        {"ON DELETE CASCADE", "DROP TABLE crews CASCADE"},
+		"an altered table": {"", "DROP TABLE crews CASCADE; ALTER TABLE shifts RENAME crew TO former; ALTER TABLE shifts ADD crew int"},
+		"a dropped key":    {"", "ALTER TABLE shifts DROP CONSTRAINT shifts_crew_fkey"},
+	} {
+		c := nodetest.Start(t, 1)
+		connection := c.Connect(0)
+		mustRun(t, connection, "CREATE TABLE crews (id int PRIMARY KEY)", "CREATE TABLE shifts (crew int REFERENCES crews "+test.action+")")
+		dir := backUp(t, c)
+		mustRun(t, connection, strings.Split(test.since, ";")...)
+		manifest, err := backup.Restore(t.Context(), client.Target{c.SQLURL(0)}, dir, backup.Options{Tables: []string{"crews"}})
+		if manifest == nil || !strings.Contains(fmt.Sprint(manifest.Advice, err), "ADD CONSTRAINT shifts_crew_fkey") {
+			t.Errorf("with %s, the restore does not name the key: %v", name, err)
+		}
+		mustRun(t, connection, "INSERT INTO shifts (crew) VALUES (9)")
+	}
+}

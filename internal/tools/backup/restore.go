@@ -102,6 +102,10 @@ func (s *schemaMaker) finish(ctx context.Context, connection *pgx.Conn, wantsUse
 	if err != nil {
 		return nil, err
 	}
+	unreferred, err := s.restoreReferringKeys(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
 	settings, doubtful, err := s.chooseSettings(ctx, connection)
 	if err != nil {
 		return nil, err
@@ -114,7 +118,7 @@ func (s *schemaMaker) finish(ctx context.Context, connection *pgx.Conn, wantsUse
 		}
 	}
 	unset, err := restoreSettings(ctx, connection, settings)
-	return slices.Concat(omitted, refused, doubtful, unset), err
+	return slices.Concat(omitted, refused, unreferred, doubtful, unset), err
 }
 
 // remedyFor says what to do about a restore that has stopped.

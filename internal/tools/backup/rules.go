@@ -45,6 +45,13 @@ func ruleOf(d client.Definition) (r rule) {
 	return r
 }
 
+// changesRows reports whether a foreign key has an action other than to refuse.
+func (r rule) changesRows() bool {
+	key := r.tree.Stmts[0].Stmt.GetAlterTableStmt().Cmds[0].GetAlterTableCmd().GetDef().GetConstraint()
+	// The letters are those of NO ACTION and RESTRICT.
+	return strings.Trim(key.FkDelAction+key.FkUpdAction, "ar") != ""
+}
+
 // restoreRules makes those that an earlier try has not. It returns the ones that the cluster or the restored rows refuse.
 func restoreRules(ctx context.Context, connection *pgx.Conn, manifest *Manifest) (omitted []error, _ error) {
 	if !slices.ContainsFunc(manifest.Definitions, func(d client.Definition) bool { return d.Kind == client.Rule }) {
@@ -53,15 +60,20 @@ func restoreRules(ctx context.Context, connection *pgx.Conn, manifest *Manifest)
 	present, err := client.Definitions(ctx, connection)
 	for i := 0; i < len(manifest.Definitions) && err == nil; i++ {
 		d := manifest.Definitions[i]
-		// A foreign key to a restored table may be of one that the cluster lacks.
-		if d.Kind != client.Rule || ruleOf(d).parent != "" && !hasTable(present, ruleOf(d).table) {
+		if d.Kind != client.Rule {
 			continue
 		}
-		if err = makeRule(ctx, connection, d, present); client.IsRefusal(err) || pgerrcode.IsIntegrityConstraintViolation(client.Code(err)) || client.Code(err) == pgerrcode.ObjectNotInPrerequisiteState {
+		if err = makeRule(ctx, connection, d, present); isRuleRefused(err) {
 			omitted, err = append(omitted, fmt.Errorf("%s: %w", d.Statement, err)), nil
 		}
 	}
 	return omitted, err
+}
+
+// isRuleRefused reports whether the cluster or its rows do not allow a rule.
+func isRuleRefused(err error) bool {
+	code := client.Code(err)
+	return client.IsRefusal(err) || pgerrcode.IsIntegrityConstraintViolation(code) || code == pgerrcode.ObjectNotInPrerequisiteState
 }
 
 // makeRule numbers the name of an index that is taken, as by the table that was renamed to make room.
@@ -93,7 +105,7 @@ func makeRule(ctx context.Context, connection *pgx.Conn, d client.Definition, pr
 func checkUnreferred(definitions []client.Definition, tables []string) error {
 	for _, d := range definitions {
 		if r := ruleOf(d); r.parent != "" && slices.Contains(tables, r.parent) && !slices.Contains(tables, r.table) {
-			return fmt.Errorf("the cluster's table %s has the foreign key %s to %s; restore that table too, or drop the constraint, which the restore adds again if the backup has it",
+			return fmt.Errorf("the cluster's table %s has the foreign key %s to %s; restore that table too, or drop the constraint and add it again afterwards",
 				client.Quote(r.table), client.Quote(*r.name), client.Quote(r.parent))
 		}
 	}

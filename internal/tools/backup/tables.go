@@ -42,7 +42,7 @@ func familiesOf(tables []string, definitions []client.Definition) (members []str
 	return members
 }
 
-// narrow leaves only some tables in a manifest, with their companions, sequences and settings, and the foreign keys that refer to them.
+// narrow leaves only some tables in a manifest, with their companions, sequences and settings. It notes the foreign keys of others that refer to them.
 func (m *Manifest) narrow(tables []string) error {
 	members := familiesOf(tables, m.Definitions)
 	for _, table := range tables {
@@ -50,9 +50,15 @@ func (m *Manifest) narrow(tables []string) error {
 			return fmt.Errorf("the backup has no table %q; give --table once for each, by its exact name with no schema", table)
 		}
 	}
+	for _, d := range m.Definitions {
+		if r := ruleOf(d); slices.Contains(members, r.parent) && !slices.Contains(members, r.table) {
+			child := slices.IndexFunc(m.Definitions, func(other client.Definition) bool { return isTable(other) && other.Name == r.table })
+			m.referring = append(m.referring, referringKey{d, m.Definitions[child]})
+		}
+	}
 	m.Parts = slices.DeleteFunc(m.Parts, func(part Part) bool { return !slices.Contains(members, part.Table) })
 	m.Definitions = slices.DeleteFunc(m.Definitions, func(d client.Definition) bool {
-		return !slices.ContainsFunc(members, func(table string) bool { return belongsTo(d, table) }) && !slices.Contains(members, ruleOf(d).parent)
+		return !slices.ContainsFunc(members, func(table string) bool { return belongsTo(d, table) })
 	})
 	return nil
 }
