@@ -107,3 +107,15 @@ func TestANumberUnderAnUnknownKeyMayTellMachinesApart(t *testing.T) {
 		}
 	}
 }
+
+// This is a known issue, so the test is expected to fail. A count that wavers beside a steady reading gives the same messages.
+func TestMachinesThatAreAlikeAndComeInNoOrderAreToldApart(t *testing.T) {
+	var messages []string
+	for i, number := range []int{1, 2, 2, 1, 2, 1, 1} {
+		messages = append(messages, shaped(shapes[0], `"ts": @`, fmt.Sprint(`"Anlage": `, number), 30+10*number+i))
+	}
+	if fateOf(decoded(t, Keys{}, "p/l/d", messages...), 51) == "" {
+		t.Skip("expected to fail: the second machine's reading is saved as the first one's")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
