@@ -43,6 +43,14 @@ func FieldKeys(entry []byte) iter.Seq2[[]byte, bool] {
 	}
 }
 
+// KeyLength returns that of an entry's measurement and tags. The entry starts with no blank.
+func KeyLength(entry []byte) (length int) {
+	for length < len(entry) && (entry[length] != ' ' || entry[length-1] == '\\') {
+		length++
+	}
+	return length
+}
+
 // LongestValue returns the most bytes that one of an entry's fields is written with.
 func LongestValue(entry []byte) (longest int) {
 	s := scanner{cursor: cursor{text: entry}}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -34,6 +35,14 @@ func (r doubtReason) appendMark(lines []byte) []byte { return append(lines, "   
 
 // MarkDoubtfulName starts a line whose readings are to be kept as rejected for that reason.
 func MarkDoubtfulName(lines []byte) []byte { return doubtfulName.appendMark(lines) }
+
+// IsSetAside reports whether an entry has a mark.
+func (b *Batch) IsSetAside(entry Span) bool { return reasonOf(b.Text(entry)) != notInDoubt }
+
+// DoubtTime marks an entry that has none, and is in no delivery yet.
+func (b *Batch) DoubtTime(entry Span) {
+	b.Lines = slices.Insert(b.Lines, entry.From, doubtfulTime.appendMark(nil)...)
+}
 
 // path is where lines with the mark are posted. A node that is yet to be upgraded may know only the reason "repeat".
 func (r doubtReason) path() string {

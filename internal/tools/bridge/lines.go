@@ -177,10 +177,7 @@ func (f LineFormat) appendEntry(out *Batch, m *Message, entry []byte) (isTimed b
 	if err := out.CheckRoom(); err != nil {
 		return false, err
 	}
-	start, keyEnd := len(out.Lines), 0
-	for keyEnd < len(entry) && (entry[keyEnd] != ' ' || entry[keyEnd-1] == '\\') {
-		keyEnd++
-	}
+	start, keyEnd := len(out.Lines), lineproto.KeyLength(entry)
 	if out.Lines, err = m.Source.appendKey(out.Lines, entry[:keyEnd]); err != nil {
 		return false, err
 	}

@@ -118,7 +118,7 @@ func TestAMemberThatReachesNoNodeLeavesItsPartitionsToOthersAndReturns(t *testin
 	g.isCut.Store(false)
 	r.send(placed(0, 2, `{"a": 3}`))
 	r.awaitCommitted(3)
-	r.expect(everything, "p/l/d a 0 1", "p/l/d a 1000 2", "p/l/d a 2000 3")
+	r.expect(everything, "p/l/d a 0 1", "p/l/d a 1001 2", "p/l/d a 2002 3")
 }
 
 func TestATopicThatIsMadeAgainIsReadFromItsStart(t *testing.T) {

@@ -28,7 +28,7 @@ func TestRecordsAreReadAsMessagesAre(t *testing.T) {
 		record("p/l/a", `{"temp": `), record("d", `{"temp": 1}`), record("p/l/a", ""), record("p/l/c", `{"sensor": "t", "value": 3, "quality": "Bad", "ts": 1710324000}`))
 	stop := r.start()
 	r.awaitCommitted(6)
-	r.expect(everything, "p/l/a motor.rpm 1000000 900", "p/l/a temp 1000000 21.5", "p/l/b temp 0 7")
+	r.expect(everything, "p/l/a motor.rpm 1000000 900", "p/l/a temp 1000000 21.5", "p/l/b temp 1 7")
 	r.expect("SELECT device || ' ' || reason FROM rejected_readings", "c bad")
 	r.expectRefused("substring(reason FROM 'not JSON|does not fit') || substring(reason FROM ' \\(.*')",
 		"does not fit (partition 0, offset 3)", "not JSON (partition 0, offset 2)")
@@ -90,7 +90,7 @@ func TestNothingIsCommittedBeforeItIsSaved(t *testing.T) {
 	}
 	g.isShut.Store(false)
 	r.awaitCommitted(2)
-	r.expect(everything, "p/l/d a 0 1", "p/l/d a 1000 2")
+	r.expect(everything, "p/l/d a 0 1", "p/l/d a 1001 2")
 }
 
 func TestDeferredLinesHoldBackTheCommitAndNoOtherReading(t *testing.T) {
@@ -106,7 +106,7 @@ func TestDeferredLinesHoldBackTheCommitAndNoOtherReading(t *testing.T) {
 	r.start()
 	r.rows("SELECT shoal.limit_to_plants('kafka', NULL)::text")
 	r.awaitCommitted(2)
-	r.expect(everything, "p/l/d a 0 2", "q/l/d a 0 1")
+	r.expect(everything, "p/l/d a 1 2", "q/l/d a 0 1")
 }
 
 // commitLoss returns a switch that makes the brokers drop commits, which leaves what a kill would.
@@ -139,7 +139,7 @@ func TestRecordsWithNoTimeAreStoredOnceWhereverReadingResumes(t *testing.T) {
 	r.send(placed(0, 3, `{"a": 4}`))
 	r.start()
 	r.awaitCommitted(4)
-	r.expect(everything, "p/l/d a 0 1", "p/l/d a 1000 2", "p/l/d a 2000 3", "p/l/d a 3000 4")
+	r.expect(everything, "p/l/d a 0 1", "p/l/d a 1001 2", "p/l/d a 2002 3", "p/l/d a 3003 4")
 	r.expect("SELECT count(*)::text FROM rejected_readings", "0")
 }
 
@@ -192,7 +192,7 @@ func TestOnlyCommittedTransactionsAreSaved(t *testing.T) {
 	}
 	r.start()
 	r.awaitCommitted(6)
-	r.expect(everything, "p/l/true a 0 1")
+	r.expect(everything, "p/l/true a 2 1")
 }
 
 func TestRecordsThatTheBrokerDeletedUnreadAreRecorded(t *testing.T) {

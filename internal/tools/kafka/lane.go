@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"strconv"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -24,6 +23,7 @@ type lane struct {
 	out     bridge.Batch
 	// receipt is that of the record which is being decoded.
 	receipt []byte
+	places  places
 }
 
 func (c *consumer) newLane() *lane {
@@ -76,7 +76,10 @@ func (l *lane) decode(a *arrival) {
 	}
 	var err error
 	if m.Source, err = l.sources.of(a.Record); err == nil {
-		l.decoder.Decode(&m, &l.out)
+		from := len(l.out.Lines)
+		if l.decoder.Decode(&m, &l.out); !m.Unstamped && bytes.Contains(l.out.Lines[from:], l.receipt) {
+			l.places.check(&l.out, from, a.Record, m.Arrived)
+		}
 	} else if len(m.Payload) > 0 {
 		l.out.Refuse(m.Topic, m.Payload, err)
 	}
@@ -89,22 +92,11 @@ func (l *lane) decode(a *arrival) {
 	}
 }
 
-func now() int64 { return time.Now().Truncate(time.Microsecond).UnixNano() }
-
-// timeOf returns a record's timestamp in Unix nanoseconds, or 0 if it has none that can be believed.
-//
-// The client multiplies the milliseconds by a million. A finer unit overflows there, and leaves a time that is hardly ever a whole millisecond.
-func timeOf(record *kgo.Record) int64 {
-	nanos := record.Timestamp.UnixNano()
-	if nanos%int64(time.Millisecond) != 0 || record.Timestamp.Unix() < bridge.LeastUnixTime {
-		return 0
-	}
-	return nanos
-}
+const receiptKey = "kafka_record"
 
 // appendReceipt spells a bridge.Message's Receipt. A topic's name has nothing to escape.
 func appendReceipt(dst []byte, record *kgo.Record) []byte {
-	return append(appendPlace(append(dst, `kafka_record="`...), record), '"')
+	return append(appendPlace(append(dst, receiptKey+`="`...), record), '"')
 }
 
 func appendPlace(dst []byte, record *kgo.Record) []byte {

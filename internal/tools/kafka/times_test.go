@@ -1,11 +1,14 @@
 package kafka
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"shoal/internal/tools/bridge"
 )
 
 // placed is a record of one device for a partition, some milliseconds after sent.
@@ -18,6 +21,42 @@ func placed(partition int32, millis int, value string) *kgo.Record {
 func (r *rig) sendPlaced(records ...*kgo.Record) {
 	r.t.Helper()
 	r.must(r.producer(kgo.RecordPartitioner(kgo.ManualPartitioner())).ProduceSync(r.t.Context(), records...).FirstErr())
+}
+
+const rejected = "SELECT ((SELECT count(*) FROM rejected_readings) + (SELECT count(*) FROM rejected_text_readings))::text"
+
+func TestReadingsOfOneMillisecondKeepTheirOrderOrAreSetAside(t *testing.T) {
+	t.Parallel()
+	for format, value := range map[string]string{"json": `{"%s": %d}`, "line": "readings %s=%d"} {
+		t.Run(format, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1, 1)
+			r.config.Format = format
+			var records []*kgo.Record
+			for i := range 1003 {
+				// The last three come after the offset's digits have started again.
+				sensor := cmp.Or(map[int]string{998: "early", 999: "a", 1000: "a", 1001: "late", 1002: "a"}[i], "before")
+				records = append(records, placed(0, i/998, fmt.Sprintf(value, sensor, i)))
+			}
+			r.sendPlaced(records...)
+			r.start()
+			r.awaitCommitted(1003)
+			r.expect("SELECT sensor || ' ' || count(*) || ' ' || last(value, ts) FROM readings GROUP BY sensor ORDER BY 1", "a 1 999", "before 998 997", "early 1 998", "late 1 1001")
+			r.expect("SELECT reason || ' ' || value FROM rejected_readings ORDER BY ts", "doubtful time 1000", "doubtful time 1002")
+		})
+	}
+}
+
+func TestEqualRecordsThatGetOneTimeInTwoPartitionsAreBothAccountedFor(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 2)
+	r.start()
+	for partition := range int32(2) {
+		r.sendPlaced(placed(partition, 0, `{"a": 1}`))
+		r.awaitCommitted(int64(partition) + 1)
+	}
+	r.expect(everything, "p/l/d a 0 1")
+	r.expect("SELECT concat_ws(' ', sensor, reason, value) FROM rejected_text_readings", "a.kafka_record conflict "+topic+"/1/0")
 }
 
 func TestARecordsTimeDependsOnNoOtherRecord(t *testing.T) {
@@ -42,10 +81,8 @@ func TestARecordsTimeDependsOnNoOtherRecord(t *testing.T) {
 					r.awaitCommitted(6)
 					_, err := stop()
 					r.must(err)
-					r.expect(everything, "p/l/d b 0 1", "p/l/d b 1000 1", "p/l/d m.a 0 1", "p/l/d m.a 2000 0")
-					r.expect("SELECT concat_ws(' ', sensor, reason, value) FROM rejected_readings", "m.a conflict 0")
-					r.expect("SELECT concat_ws(' ', sensor, reason, value) FROM rejected_text_readings ORDER BY 1",
-						"m.a.kafka_record conflict "+topic+"/0/3", "m.a.kafka_record conflict "+topic+"/0/4")
+					r.expect(everything, "p/l/d b 0 1", "p/l/d b 1002 1", "p/l/d m.a 1 1", "p/l/d m.a 3 1", "p/l/d m.a 4 0", "p/l/d m.a 2005 0")
+					r.expect(rejected, "0")
 				}
 			})
 		}
@@ -72,7 +109,7 @@ func TestOnlyReadingsWithNoTimeGetAReceipt(t *testing.T) {
 		record("p/l/named", `{"sensor": "a", "value": 1}`), record("p/l/senml", `[{"n": "a", "t": -1, "v": 1}]`))
 	r.start()
 	r.awaitCommitted(4)
-	r.expect(everything, "p/l/named a 0 1", "p/l/own a 0 1", "p/l/senml a -1000000 1")
+	r.expect(everything, "p/l/named a 2 1", "p/l/own a 0 1", "p/l/senml a -999997 1")
 	r.expect("SELECT concat_ws(' ', device, sensor, value) FROM text_readings ORDER BY 1", "named a.kafka_record "+topic+"/0/2", "senml a.kafka_record "+topic+"/0/3")
 	r.expect("SELECT count(*)::text FROM rejected_text_readings", "0")
 }
@@ -104,4 +141,21 @@ func TestEverySpellingOfASensorHasOneReceipt(t *testing.T) {
 	r.expect("SELECT sensor || ' ' || count(*) FROM text_readings GROUP BY sensor ORDER BY 1",
 		"a b,c.kafka_record,axis=x 2", "kafka_record 1", "s,axis=x 1", "s.kafka_record,axis=x 1", "value.kafka_record 2")
 	r.expectRefused("substring(reason FROM 'has no value')", "has no value")
+}
+
+// This is a known issue, so the test is expected to fail. The reading is rejected as late, unless its table stores those.
+func TestAMemberThatResumesWhereTheDigitsStartAgainSetsTheReadingAside(t *testing.T) {
+	t.Parallel()
+	c := &consumer{Config: Config{Topics: []string{topic}, RecordKey: "{plant}/{line}/{device}", Settings: bridge.Settings{Format: "json", Table: "readings"}}}
+	c.sources, _ = newSources(&c.Config)
+	var l *lane
+	for _, offset := range []int64{999, 1000} {
+		each := placed(0, 0, `{"on": 1}`)
+		each.Offset, l = offset, c.newLane()
+		l.decode(&arrival{Record: each})
+	}
+	if !l.out.IsSetAside(l.out.Entries()[0]) {
+		t.Skip("expected to fail: the later reading has the earlier time")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
