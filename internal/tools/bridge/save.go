@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -141,8 +142,13 @@ func (s *saving) keepUnread(ctx context.Context) error {
 		}
 	}
 	keeping := s.newSaving(&whole)
-	if err := keeping.post(ctx, unreadable.path(), whole.Lines, nil); err != nil {
-		return err
+	// A node stores long texts slowly, and each post has a deadline.
+	for entries := whole.Entries(); len(entries) > 0; {
+		count := max(sort.Search(len(entries), func(i int) bool { return entries[i].To-entries[0].From > BatchBytes }), 1)
+		if err := keeping.postEntries(ctx, unreadable.path(), entries[:count]); err != nil {
+			return err
+		}
+		entries = entries[count:]
 	}
 	if len(keeping.deferred)+len(keeping.unread) > 0 {
 		s.deferred, s.cause = append(s.deferred, due...), cmp.Or(s.cause, "what cannot be read cannot be kept either: "+cmp.Or(keeping.cause, keeping.notes.lastRefusal))
