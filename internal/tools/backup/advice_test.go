@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -51,4 +52,21 @@ func TestTheAdviceOfARefusedRestoreLeavesViewsOnTheRestoredData(t *testing.T) {
 			t.Errorf("after %v, the view shows %s", refusal, got)
 		}
 	}
+}
+
+func TestTheAdviceForFrozenBucketsCanBeFollowed(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	c := nodetest.Start(t, 1, sealAtOnce)
+	connection := c.Connect(0)
+	mustRun(t, connection, fmt.Sprintf(addReadings, "readings", "n", 1, 1000),
+		"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS SELECT plant, line, device, time_bucket('1 day', ts) AS day, count(*) FROM readings GROUP BY 1, 2, 3, 4",
+		"CREATE VIEW report AS SELECT sum(count) FROM daily", keepSince("readings", 3), "SELECT shoal.free_expired('readings')")
+	c.Await(0, "true", "SELECT (frozen_before >= '1970-01-03')::text FROM shoal.rollups")
+	dir, queries := backUp(t, c), []string{"TABLE daily", "TABLE report"}
+	want := answers(t, connection, queries)
+	advice := regexp.MustCompile(`TRUNCATE [^,]+`).FindString(fmt.Sprint(restoreInto(t, c, dir, "readings")))
+	mustRun(t, connection, strings.Split(advice, ";")...)
+	mustRestore(t, c, dir, "readings")
+	expectAnswers(t, connection, queries, want)
 }

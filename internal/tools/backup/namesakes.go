@@ -38,7 +38,7 @@ func (s *schemaMaker) keepRetentions(ctx context.Context, connection *pgx.Conn) 
 		}
 		m.Definitions = append(slices.DeleteFunc(m.Definitions, isOwn), present...)
 		for _, d := range saved {
-			m.Advice = append(m.Advice, Advice{"the table keeps the retention that it had in the cluster, and the backup has another", d.Statement})
+			m.Advice = append(m.Advice, Advice{"the backup's retention is not set, since the table had another in the cluster", d.Statement})
 		}
 	}
 	return nil

@@ -160,13 +160,13 @@ func dropAll(ctx context.Context, connection *pgx.Conn, existing, kept []client.
 	if len(tables) == 0 {
 		return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(pgx.Tx) error { return then() })
 	}
-	if err := checkNothingHidden(ctx, connection, tables, haveViews); err != nil {
+	if err := checkNothingHidden(ctx, connection, existing, tables, haveViews); err != nil {
 		return err
 	}
 	return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(pgx.Tx) error {
 		// The first look spares a cluster in use its locks, and nothing is written after the second.
 		for _, step := range []string{"LOCK TABLE " + strings.Join(quoted, ", "), strings.Join(drops, "; ")} {
-			if err := checkEmpty(ctx, connection, tables, haveViews); err != nil {
+			if err := checkEmpty(ctx, connection, existing, tables, haveViews); err != nil {
 				return err
 			}
 			if _, err := connection.Exec(ctx, step); err != nil {
@@ -177,15 +177,15 @@ func dropAll(ctx context.Context, connection *pgx.Conn, existing, kept []client.
 	})
 }
 
-func checkEmpty(ctx context.Context, connection *pgx.Conn, tables []string, haveViews bool) error {
+func checkEmpty(ctx context.Context, connection *pgx.Conn, existing []client.Definition, tables []string, haveViews bool) error {
 	for _, name := range tables {
 		var holdsData bool
 		if err := connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+client.Table(name)+")").Scan(&holdsData); err != nil {
 			return err
 		}
 		if holdsData && haveViews {
-			return fmt.Errorf("the cluster's table %s holds data; restore into a new cluster, or copy what you need from that table, run TRUNCATE %s, and restore again, which keeps its views on the restored data",
-				client.Quote(name), client.Table(name))
+			return fmt.Errorf("the cluster's table %s holds data; restore into a new cluster, or copy what you need from that table, run %s, and restore again, which keeps its views on the restored data",
+				client.Quote(name), emptying(existing, name))
 		} else if holdsData {
 			return fmt.Errorf("the cluster's table %s holds data; restore into a new cluster, or rename that table and use --table", client.Quote(name))
 		}
@@ -193,8 +193,25 @@ func checkEmpty(ctx context.Context, connection *pgx.Conn, tables []string, have
 	return nil
 }
 
+// emptying returns the statement that empties a table. A roll-up's frozen buckets go only with their readings.
+func emptying(definitions []client.Definition, table string) string {
+	family := familiesOf([]string{table}, definitions)
+	var statements []string
+	var isFrozen bool
+	for _, d := range definitions {
+		isFrozen = isFrozen || d.Name == table && d.Kind == client.FrozenTable
+		if (d.Kind == client.SeriesTable || d.Kind == client.TextTable) && slices.Contains(family, d.Name) {
+			statements = append(statements, "TRUNCATE "+client.Table(d.Name)+" CASCADE")
+		}
+	}
+	if !isFrozen {
+		return "TRUNCATE " + client.Table(table)
+	}
+	return strings.Join(statements, "; ")
+}
+
 // checkNothingHidden fails if a table shows nothing, and yet has readings that a longer retention would bring back.
-func checkNothingHidden(ctx context.Context, connection *pgx.Conn, tables []string, haveViews bool) error {
+func checkNothingHidden(ctx context.Context, connection *pgx.Conn, existing []client.Definition, tables []string, haveViews bool) error {
 	rows, _ := connection.Query(ctx, "SELECT table_name FROM shoal.retention WHERE undo_until IS NOT NULL AND table_name = ANY($1)", tables)
 	undoable, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
@@ -206,7 +223,7 @@ func checkNothingHidden(ctx context.Context, connection *pgx.Conn, tables []stri
 		if err != nil {
 			return err
 		} else if len(results[2].Rows) > 0 {
-			return cmp.Or(checkEmpty(ctx, connection, tables, haveViews),
+			return cmp.Or(checkEmpty(ctx, connection, existing, tables, haveViews),
 				fmt.Errorf("the cluster's table %s holds data that its retention hides; a longer retention brings that back, and shoal.free_expired gives it up", client.Quote(name)))
 		}
 	}
