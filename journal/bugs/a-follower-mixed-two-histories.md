@@ -12,6 +12,6 @@
 
 **Options.** The meta range's term or its voters' lives would miss an image with memory, and would take a new backup after every honest restart of all nodes. A mark in the catalog would change that four times a second. A mark only for each saved file would need the cluster just when it has failed, and so lose the last second.
 
-**Cost.** Four small writes a second. Until the upgrade is finalized, each start of a follower takes a new backup, and one that keeps running through a rollback finds it only as before.
+**Cost.** Four small writes a second. Until the upgrade is finalized, each start of a follower takes a new backup, as does a running one that has lost its connections for over 5 s. Version 7 can store no mark, so there a return to an image under 5 s old can still pass unseen. Test: `TestAClusterWithNoMarksIsInDoubtOnceItReturnsUnseen`.
 
 **A wrong first fix.** Any unmarked log called for a new backup, so before finalizing two followers answered each other's backups for ever. A model that reviewed it found that. Now only a log that was there at the program's start does. Test: `TestAnUnmarkedLogCallsForANewBackupOnlyIfItWasThereAtTheStart`.

@@ -44,6 +44,8 @@ type Follower struct {
 	progress *progress
 	// inherited names the backup that was the newest at the start.
 	inherited string
+	// ownVersion is the cluster's at the last backup that it took. A program of the release before may go on taking others.
+	ownVersion version.Cluster
 }
 
 // progress is shared by the followings of all backups.
@@ -236,6 +238,9 @@ func (f *Follower) backUp(ctx context.Context) (*Manifest, error) {
 	if f.TakeOver {
 		f.TakeOver = false
 	}
+	if manifest.Moment != nil {
+		f.ownVersion = manifest.Moment.Version
+	}
 	if f.BackedUp != nil {
 		f.BackedUp(manifest)
 	}
@@ -262,7 +267,7 @@ type following struct {
 // isSpent reports whether it is time for another backup, however far its changes have been saved.
 func (f *following) isSpent(every time.Duration) bool {
 	newest := f.progress.sampled.Load()
-	isOutgrown := newest != nil && newest.version > f.base.Moment.Version
+	isOutgrown := newest != nil && newest.version > max(f.base.Moment.Version, f.ownVersion)
 	return f.isBroken.Load() || isOutgrown || f.progress.since(f.base.TakenAt) >= every
 }
 

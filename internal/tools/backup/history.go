@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -18,8 +19,34 @@ import (
 
 var (
 	errWentBack = errors.New("the cluster lacks some of the changes that were saved, or has forgotten them, so it needs a new backup")
-	errUnmarked = errors.New("the changes that were saved are from before shoal upgrade finalize, and do not name their history, so the cluster needs a new backup")
+	errUnmarked = errors.New("until shoal upgrade finalize, nothing shows that a cluster has not been put back while no follower saw it, so it needs a new backup")
 )
+
+// watch stands in for marks before cluster version 8. A cluster that is put back breaks its connections, and its stamps are then
+// behind for as long as it has lost. So that can pass unseen only if a new connection follows some time with no snapshot.
+// Any goroutine may use it.
+type watch struct {
+	mu        sync.Mutex
+	seen      time.Time
+	isInDoubt bool
+}
+
+// longestUnseen allows for one node that does not answer.
+const longestUnseen = snapshotPatience + 2*retryAfter
+
+// note takes the time of a snapshot, and the data that is kept with its connection. Once it has failed, it always does.
+func (w *watch) note(connection map[string]any, now time.Time) error {
+	const key = "watched"
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	// The wall clock also runs while the machine sleeps.
+	isLate := !w.seen.IsZero() && now.Round(0).Sub(w.seen) > longestUnseen
+	w.seen, w.isInDoubt = now.Round(0), w.isInDoubt || isLate && connection[key] == nil
+	if connection[key] = true; w.isInDoubt {
+		return errUnmarked
+	}
+	return nil
+}
 
 // isMarked reports whether a moment's follower has left a mark for it.
 func (m *Manifest) isMarked() bool { return m.Follower != "" && m.Moment.Version >= version.V8 }

@@ -155,3 +155,27 @@ func TestAnUnmarkedLogCallsForANewBackupOnlyIfItWasThereAtTheStart(t *testing.T)
 		}
 	}
 }
+
+func TestAClusterWithNoMarksIsInDoubtOnceItReturnsUnseen(t *testing.T) {
+	var w watch
+	first, second, began := map[string]any{}, map[string]any{}, time.Unix(1000, 0)
+	for i, step := range []struct {
+		connection map[string]any
+		after      time.Duration
+		want       error
+	}{{first, 0, nil}, {first, time.Minute, nil}, {second, time.Minute + time.Second, nil}, {map[string]any{}, 2 * time.Minute, errUnmarked}, {second, 2 * time.Minute, errUnmarked}} {
+		if err := w.note(step.connection, began.Add(step.after)); !errors.Is(err, step.want) {
+			t.Errorf("snapshot %d gives %v", i, err)
+		}
+	}
+}
+
+func TestAFollowerTakesOneBackupForANewClusterVersion(t *testing.T) {
+	f, newer := following{Follower: &Follower{progress: new(progress)}, base: momentOf("", 10, 10)}, momentOf("a", 11, 10)
+	newer.Moment.Version = version.V8
+	f.progress.noteSample(newer)
+	before := f.isSpent(time.Hour)
+	if f.ownVersion = version.V8; !before || f.isSpent(time.Hour) {
+		t.Error("it takes none, or answers each backup of the release before with another")
+	}
+}

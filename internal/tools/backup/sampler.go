@@ -32,6 +32,8 @@ type sampler struct {
 	// sampled is told of each.
 	sampled func(*Manifest)
 
+	watch watch
+
 	mu      sync.Mutex
 	waiting []*Manifest
 	// accounts is the last export of them, and digest its moment's. Each export is audited.
@@ -71,6 +73,8 @@ func (s *sampler) take(ctx context.Context, connection *pgx.Conn) (*Manifest, er
 		return nil, err
 	} else if m.Moment.Cluster != s.cluster {
 		return nil, fmt.Errorf("the backup that is being followed is %w", errForeign)
+	} else if err := s.watch.note(connection.PgConn().CustomData(), time.Now()); err != nil && !m.isMarked() {
+		return nil, err
 	}
 	s.mu.Lock()
 	known := s.digest == m.Moment.Accounts
