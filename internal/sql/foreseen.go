@@ -39,6 +39,7 @@ func (x *execution) foreseeRejected(first int) (_ map[int]bool, err error) {
 }
 
 // checkCounted fails a commit, before it saves anything, if others have since made it reject a reading that a statement has counted.
+// One that has expired since is no loss, as no query would show it.
 func (s *Session) checkCounted(ctx context.Context) error {
 	t := &s.transaction
 	if readings := len(t.Writes.Readings); readings == 0 || readings == 1 && len(t.Writes.Log) == 0 || t.Catalog != nil {
@@ -50,7 +51,7 @@ func (s *Session) checkCounted(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	foreseen, err := s.engine.config.Writer.ForeseeReadings(ctx, snapshot, t.Writes.ReadingsIn(snapshot.Catalog))
+	foreseen, err := s.engine.config.Writer.ForeseeReadings(ctx, snapshot, t.Writes.ReadingsKeptAt(snapshot))
 	if err != nil || !slices.ContainsFunc(foreseen.Rejected, t.Writes.IsCounted) {
 		return err
 	}

@@ -59,3 +59,12 @@ func TestACommitFailsIfAnotherHasMadeACountedReadingLate(t *testing.T) {
 	_, err = s.Run("COMMIT")
 	expectCode(t, err, sqlstate.OutcomeUnknown)
 }
+
+func TestACountedReadingThatExpiresFailsNoCommit(t *testing.T) {
+	c := sqltest.New(t)
+	s, other := c.Session(t), c.Session(t)
+	s.Must("BEGIN; INSERT INTO readings VALUES ('p', 'l', 'd', 's', now() - interval '2 days', 1), ('p', 'l', 'd', 's', now(), 2)")
+	other.Must("ALTER TABLE readings SET (retention = '1 day')")
+	s.Must("COMMIT")
+	expect(t, s, "SELECT value FROM readings", "2")
+}

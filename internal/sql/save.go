@@ -63,13 +63,15 @@ func (s *Session) save(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	isCounted := func(r backend.Rejection) bool { return t.Writes.IsCounted(r.Line) }
+	isMissed := func(r backend.Rejection) bool {
+		return t.Writes.IsCounted(r.Line) && r.Reason.Main() != backend.RejectedExpired
+	}
 	var outcome load.Outcome
 	outcome.Add(len(t.Writes.Readings), rejections)
 	switch err = outcome.Err("reading"); {
 	case err == nil || outcome.Saved == 0 && !savedMore:
 		return err
-	case outcome.Refused > 0 || slices.ContainsFunc(rejections, isCounted):
+	case outcome.Refused > 0 || slices.ContainsFunc(rejections, isMissed):
 		return sqlstate.Partly("part of the transaction was saved", err)
 	}
 	if !s.settings.current.HidesWarnings {

@@ -3,6 +3,7 @@ package commit
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"shoal/internal/contract/backend"
@@ -124,10 +125,15 @@ func (w *WriteSet) AddReading(reading backend.Reading, since topology.Stamp) {
 	w.touch(reading.Table)
 }
 
-// ReadingsIn returns a copy of the readings whose tables a catalog has.
-func (w *WriteSet) ReadingsIn(c *catalog.Catalog) []backend.Reading {
-	gone := slices.DeleteFunc(slices.Clone(w.Tables), func(id catalog.TableID) bool { return c.TableByID(id) != nil })
-	return slices.DeleteFunc(slices.Clone(w.Readings), func(r backend.Reading) bool { return slices.Contains(gone, r.Table) })
+// ReadingsKeptAt returns a copy of the readings that have a table in a snapshot, and have not expired by then.
+func (w *WriteSet) ReadingsKeptAt(s backend.Snapshot) []backend.Reading {
+	cutoffs := make([]int64, len(w.Tables))
+	for i, id := range w.Tables {
+		if cutoffs[i] = math.MaxInt64; s.Catalog.TableByID(id) != nil {
+			cutoffs[i] = s.Cutoff(id)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(w.Readings), func(r backend.Reading) bool { return r.Time < cutoffs[slices.Index(w.Tables, r.Table)] })
 }
 
 // Uncount says that the client has been told that a reading will be rejected.
