@@ -20,28 +20,35 @@ type merged struct {
 
 type origin struct{ write, position int32 }
 
-// byTerms parts the writes that are command.Unchecked from the others, unless a sensor is in both kinds. Those terms would
+// byTerms parts the writes whose terms would harm one another's, unless a sensor is in both kinds. Those of command.Unchecked would
 // have a range leave the others' devices alone for any late or repeated reading, and they would come again in no order.
-func byTerms(writes []*write) [][]*write {
-	var plain, unchecked []*write
-	ofUnchecked := map[sensor]bool{}
-	for _, w := range writes {
-		if w.terms.Checked == 0 {
-			plain = append(plain, w)
-			continue
-		}
-		unchecked = append(unchecked, w)
+// And those of an undated request would keep the others from filling deleted times.
+func byTerms(writes []*write) (groups [][]*write) {
+	for _, group := range part(writes, func(w *write) bool { return w.terms.Checked != 0 }) {
+		groups = append(groups, part(group, func(w *write) bool { return w.terms.Guard.Arrived != 0 })...)
+	}
+	return groups
+}
+
+// part returns the plain writes and then the strict ones, or all together if there is a sensor in both kinds, or only one kind.
+func part(writes []*write, isStrict func(*write) bool) [][]*write {
+	plain := slices.DeleteFunc(slices.Clone(writes), isStrict)
+	if len(plain) == 0 || len(plain) == len(writes) {
+		return [][]*write{writes}
+	}
+	strict, ofStrict := slices.DeleteFunc(slices.Clone(writes), func(w *write) bool { return !isStrict(w) }), map[sensor]bool{}
+	for _, w := range strict {
 		for _, r := range w.runs {
-			ofUnchecked[r.sensor] = true
+			ofStrict[r.sensor] = true
 		}
 	}
 	shares := func(w *write) bool {
-		return slices.ContainsFunc(w.runs, func(r run) bool { return ofUnchecked[r.sensor] })
+		return slices.ContainsFunc(w.runs, func(r run) bool { return ofStrict[r.sensor] })
 	}
-	if len(plain) == 0 || len(unchecked) == 0 || slices.ContainsFunc(plain, shares) {
+	if slices.ContainsFunc(plain, shares) {
 		return [][]*write{writes}
 	}
-	return [][]*write{plain, unchecked}
+	return [][]*write{plain, strict}
 }
 
 // merge takes the strictest of the writes' terms. Of two readings with one time, the one that arrived first is saved.

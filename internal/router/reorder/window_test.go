@@ -2,6 +2,7 @@ package reorder
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"testing"
 	"time"
 
@@ -53,5 +54,21 @@ func TestAnotherSensorsClockCutsNoWindowShort(t *testing.T) {
 	q.add(held(t, 2, backend.Reading{Device: device, Sensor: "behind", Time: 1}))
 	if taken := q.take(1); len(taken) != 1 {
 		t.Errorf("%d writes left", len(taken))
+	}
+}
+
+func TestAnUndatedWriteBarsNoDeletedTimesOfAnothersSensors(t *testing.T) {
+	device := keys.Device("p", "l", "d")
+	of := func(name string, arrived int64) *write {
+		w := held(t, 0, backend.Reading{Device: device, Sensor: name, Time: 1})
+		w.terms.Guard.Arrived = arrived
+		return w
+	}
+	live, refill, rival := of("live", 7), of("deleted", 0), of("live", 0)
+	if got := byTerms([]*write{live, refill}); !reflect.DeepEqual(got, [][]*write{{refill}, {live}}) {
+		t.Errorf("the writes of two sensors form the groups %v", got)
+	}
+	if got := byTerms([]*write{live, rival}); len(got) != 1 {
+		t.Errorf("the writes of one sensor form the groups %v", got)
 	}
 }
