@@ -22,6 +22,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A transaction's readings went unguarded](a-transactions-readings-went-unguarded.md): K809, N903 to N905
 - [A feed's position skipped changes, or ended for no reason](a-feeds-position-was-not-safe.md): K807, R804, R805, D819, T801, H808, U807, P809, O817
 - [A failing view read as all quiet](a-failing-view-read-as-all-quiet.md): U803, P806, P807, D815, L805
+- [Three fixes of commits and views refused plain use](three-fixes-of-commits-refused-plain-use.md)
 
 ## Definitions and access
 

@@ -11,7 +11,7 @@
 - Every statement, feed and further view checks the state of each view that it reads, and gives `55000` if that is failing or far behind. A waiting reader checks each second.
 - The rule goes by the time of the last good refresh. So a node that has seen a recent one needs no read for 5 s, and a refresher that has stopped altogether is noticed too. A flag in the catalog would have needed someone to set it.
 - A view keeps the zone of the session that made it.
-- A refresh waits for as much of a shared room as it last needed. One that outgrows what it can get starts again with all of it. Its first MiB is free, so small alarms wait for nothing.
+- A refresh waits for as much of a shared room as it last needed. One that outgrows what it can get starts again with all of it. An eighth of the room is free for each, so small alarms wait for nothing.
 
 **What failed.** The room first counted only the rows that a refresh holds. Two commits of 100,000 rows then ran at once, and their intents and entries filled the node's memory, so 15 of 20 views were filled in 120 s. A new row now weighs four times its size, and a refresh that had all the room keeps it while memory is crowded.
 

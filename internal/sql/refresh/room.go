@@ -18,8 +18,10 @@ import (
 const (
 	// roomPercent is the part of a node's memory that refreshes share.
 	roomPercent = 10
-	// A refresh needs no room for its first freeBytes, so a small view waits for no other. It takes more in steps of that size.
-	freeBytes = 1 << 20
+	// A refresh needs no room while it is within one of freeParts of that, so only a view that is large for its node waits for others.
+	freeParts = 8
+	// stepBytes is how much more it takes at a time.
+	stepBytes = 1 << 20
 	// commitWeight is about what a new row takes in all, as an intent, a notice and an entry of the feed, for each byte of its own.
 	commitWeight = 4
 )
@@ -55,7 +57,7 @@ func (c *claim) enter(ctx context.Context) error {
 // cover reports whether the refresh has room for so many bytes more.
 func (c *claim) cover(bytes int64) bool {
 	for c.needed += bytes; c.beyondFree() > c.held; {
-		step := min(freeBytes, c.room.size-c.held)
+		step := min(stepBytes, c.room.size-c.held)
 		if !c.room.TryAcquire(step) {
 			return false
 		}
@@ -64,7 +66,7 @@ func (c *claim) cover(bytes int64) bool {
 	return true
 }
 
-func (c *claim) beyondFree() int64 { return min(max(c.needed-freeBytes, 0), c.room.size) }
+func (c *claim) beyondFree() int64 { return min(max(c.needed-c.room.size/freeParts, 0), c.room.size) }
 
 func (c *claim) hasAll() bool { return c.held == c.room.size }
 
