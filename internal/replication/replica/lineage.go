@@ -37,6 +37,10 @@ func (l lineage) withUpTo(most int, more ...splitEntry) lineage {
 	return all[max(0, len(all)-most):]
 }
 
+func (l lineage) without(parent topology.RangeID) lineage {
+	return slices.DeleteFunc(slices.Clone(l), func(entry splitEntry) bool { return entry.parent == parent })
+}
+
 func (l lineage) append(dst []byte) []byte {
 	dst = wire.AppendUint(dst, len(l))
 	for _, entry := range l {

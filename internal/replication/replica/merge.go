@@ -237,7 +237,7 @@ func (h *Host) absorb(r, right *replica) {
 		s.oldest = max(s.oldest, right.state.oldest)
 		s.uncertain = s.uncertain.with(right.state.uncertain)
 		s.merge, s.lineage = pendingMerge{}, s.lineage.with(right.state.lineage...)
-		s.leaps = s.leaps.withUpTo(maxLeaps, right.state.leaps...)
+		s.leaps = s.leaps.withUpTo(maxLeaps, right.state.leaps.without(r.id)...)
 		// Until the store has saved the merge, a restart needs the right side's log.
 		r.data = r.data.Merge(right.data, s.part(), h.whenStored(func() { h.disk.recordTombstone(right.id, mergedAway) }))
 		r.reviewHistory()

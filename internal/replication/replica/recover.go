@@ -244,7 +244,8 @@ func (r *replica) revivedStates(s state, c Recover) []state {
 			generation = max(generation, known.Generation)
 		}
 	}
-	s.mergeLocked, s.merge = false, pendingMerge{}
+	// The operator has chosen a history, and other revived ranges may lack the leaps of this one.
+	s.mergeLocked, s.merge, s.leaps = false, pendingMerge{}, nil
 	s.setMembers(members{{Replica: topology.Replica{ID: s.nextReplica + recoveryGap, Node: r.host.node}, epoch: r.host.identity.epoch}})
 	s.desc.Generation = generation + recoveryGap
 	s.term = max(s.term, r.log.term) + recoveryGap

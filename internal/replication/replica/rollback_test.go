@@ -539,6 +539,36 @@ func TestAHolderKeepsItsWritesThroughManyMergesAndASplit(t *testing.T) {
 	}
 }
 
+// Node 3 misses a leap and a split. Its range is recovered from it, and the other piece from node 4.
+func TestARecoveredRangeIsNotStoppedByALeapThatItGaveUp(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.settle()
+	c.crashAll()
+	for _, id := range []topology.NodeID{1, 2, 4} {
+		c.start(id)
+	}
+	c.vouch(1, 2)
+	c.run(10 * time.Second)
+	c.mustWrite(devices, testKey(1))
+	right := c.split(devices, testKey(5))
+	c.mustChange(right, Move{From: 3, To: 4})
+	c.run(time.Second)
+	c.crash(1)
+	c.crash(2)
+	c.start(3)
+	c.run(5 * time.Second)
+	c.must(c.changeAt(4, right, Recover{}))
+	// The devices' range has yet to hear of the split, so it is revived whole.
+	c.isolate(3)
+	c.must(c.changeAt(3, devices, Recover{}))
+	for range 10 {
+		c.mustWrite(devices, testKey(1))
+	}
+	if c.node(3).host.learnLeaps(&c.replica(4, right).state, 4); c.replica(3, devices).diverged {
+		t.Errorf("the recovered range has stopped\n%s", c)
+	}
+}
+
 func TestANodeWithALostHistoryKeepsItsOtherReplicas(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
 	right := c.split(devices, testKey(5))

@@ -51,7 +51,7 @@ func (c Split) plan(h *Host, r *replica) (plan, *Refusal) {
 	return plan{command: split}, r.refuseWhileChanging()
 }
 
-// pieces returns the states after a split. Each inherits closed, last, oldest, uncertain and leaps.
+// pieces returns the states after a split. Each inherits closed, last, oldest, uncertain and the leaps of ranges that were merged away.
 func (s *state) pieces(c *command) []state {
 	pieces := slices.Repeat([]state{*s}, len(c.cuts)+1)
 	descent := s.lineage.with(splitEntry{s.desc.ID, s.index, s.term})
@@ -65,6 +65,8 @@ func (s *state) pieces(c *command) []state {
 		if i > 0 {
 			desc.ID, desc.Span.Start, desc.ManualStart = c.cuts[i-1].ID, c.cuts[i-1].Key, c.manual
 			piece.index, piece.term, piece.opened = initialIndex, initialTerm, 0
+			// The range tells of its own leaps itself, unless a recovery has given them up.
+			piece.leaps = s.leaps.without(s.desc.ID)
 		}
 	}
 	return pieces

@@ -34,7 +34,7 @@ type state struct {
 	merge       pendingMerge
 
 	lineage lineage
-	// leaps names the first entry of each of the newest terms that skipped termLeap, in this range or any that had its keys.
+	// leaps names the first entry of each of the newest terms that skipped termLeap, in this range or one that was merged away.
 	leaps lineage
 }
 
