@@ -24,6 +24,7 @@ A sender that is limited to plants may write that device only with `reject=unrea
 
 Flags are proved once any reading has been saved or rejected with them. Their digest is in MQTT's session file, and in the metadata of Kafka's commits.
 The first design proved them anew in each run. A restart at night, when only junk came, would then have filled the window before the first good message.
+A reviewer showed that retained values with no time did fill it in a first run, so those are kept at once.
 A first run can still meet such a queue, which is what `--keep-unreadable` is for.
 
 A node now lists the numbers of a post's malformed lines. One of 0.6.0 does not, so such a post waits as if all of it were deferred.

@@ -14,6 +14,8 @@
 K804 has no exact answer. Taking every unknown whole number for a label would set aside most counters and switches. Waiting for a sample, as the import does, would fill the broker's window.
 So a key that has only had 1 to 32 is a label if its first change comes with another reading's leap, or if its first numbers take three rounds. Machines that are alike still merge for those rounds, and for good if they come in no order or count from 0 or past 32.
 
+A model that reviewed the fix found three needless doubts, which are mended: a 0 before a key's first small number was forgotten, a reading that always leaps counted as evidence, and a MAC address and a torque `tz` passed for a time and a zone.
+
 **Cost.** A machine's `"fault": true` beside its readings sets them aside until `--sensor-keys fault` is given. So does a gear that first changes as its speed doubles.
 Decoding one message took, in ns, in three alternate runs on a shared machine:
 

@@ -58,7 +58,7 @@ func TestAPartOfATimeIsUsedOrPutsItInDoubt(t *testing.T) {
 			}
 		}
 	}
-	for _, agrees := range []string{`"tz": "CET"`, `"meta": {"tz": "Europe/Paris"}`} {
+	for _, agrees := range []string{`"tz": "CET"`, `"meta": {"tz": "Europe/Paris"}`, `"tz": 0.31`} {
 		if got := decodedBy(t, &Settings{Table: "readings", Zone: berlin}, "p/l/d", shaped(shapes[0], `"time": "2024-03-13 11:00:00"`, agrees, 7)); fateOf(got, 7) != "" {
 			t.Errorf("%s gives %s", agrees, got)
 		}
@@ -72,6 +72,7 @@ func TestAKeyThatIsATimeNamesNoSensor(t *testing.T) {
 		{`{"ts": @1, "quality": "Bad", "data": {"@": [{"sensor": "a", "value": 1}]}}`, "a=1 bad!; a.quality='Bad'"},
 		{`{"13.03.2024 10:00": {"a": 1}, "10:01": {"a": 2}}`, "13.03.2024 10:00.a=1 now time!; 10:01.a=2 now time!"},
 		{`{"1700000000": {"a": 1}}`, "1700000000.a=1 now time!"},
+		{`{"ts": @, "00:11:22:33:44:55": {"a": 1}, "2024-03-13_oven": {"a": 2}}`, "00:11:22:33:44:55.a=1; 2024-03-13_oven.a=2"},
 		{`{"ts": @, "4711000815": {"a": 1}}`, "4711000815.a=1"},
 	}...)
 }
@@ -81,12 +82,15 @@ func TestANumberUnderAnUnknownKeyMayTellMachinesApart(t *testing.T) {
 		numbers, values []int
 		aside           int
 	}{
-		"far apart":         {[]int{1, 2, 1, 3, 2}, []int{40, 185, 41, 42, 186}, 3},
-		"the second's late": {[]int{1, 1, 1, 2, 1}, []int{40, 41, 42, 185, 43}, 1},
-		"alike, in turns":   {[]int{1, 2, 1, 2, 1, 2, 1, 2}, []int{40, 44, 41, 45, 42, 46, 43, 47}, 2},
-		"a count":           {[]int{1, 2, 3, 4, 5, 6}, []int{40, 41, 185, 42, 186, 43}, 0},
-		"a switch":          {[]int{0, 1, 0, 1, 0, 1}, []int{40, 185, 41, 186, 42, 187}, 0},
-		"a measurement":     {[]int{20, 33, 21, 22}, []int{40, 41, 185, 42}, 0},
+		"far apart":                    {[]int{1, 2, 1, 3, 2}, []int{40, 185, 41, 42, 186}, 3},
+		"the second's late":            {[]int{1, 1, 1, 2, 1}, []int{40, 41, 42, 185, 43}, 1},
+		"alike, in turns":              {[]int{1, 2, 1, 2, 1, 2, 1, 2}, []int{40, 44, 41, 45, 42, 46, 43, 47}, 2},
+		"a count":                      {[]int{1, 2, 3, 4, 5, 6}, []int{40, 41, 185, 42, 186, 43}, 0},
+		"a stage from 0":               {[]int{0, 1, 2, 2}, []int{40, 100, 300, 301}, 0},
+		"a level from 33":              {[]int{33, 32, 31}, []int{40, 100, 300}, 0},
+		"beside one that leaps anyway": {[]int{21, 21, 21, 22}, []int{100, 900, 101, 901}, 0},
+		"a switch":                     {[]int{0, 1, 0, 1, 0, 1}, []int{40, 185, 41, 186, 42, 187}, 0},
+		"a measurement":                {[]int{20, 33, 21, 22}, []int{40, 41, 185, 42}, 0},
 	} {
 		for _, shape := range shapes[:7] {
 			var messages []string

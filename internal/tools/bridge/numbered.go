@@ -10,7 +10,7 @@ import (
 )
 
 // A small whole number under an unknown key may be a reading, or may say which of several machines a message is from. One message cannot tell, but a stream can.
-// Such a key becomes a label if the number's first change comes with a leap of another reading, or if its first numbers take turns.
+// Such a key becomes a label if the number's first change comes with a leap of a reading that was steady, or if its first numbers take turns.
 // It is a reading for good once it has had anything but such a number.
 
 const (
@@ -29,6 +29,8 @@ type numbered struct {
 	keys map[string]*numberedKey
 	// last is the object before, while a key has yet to change.
 	last []byte
+	// leapers are the keys whose readings have leapt meanwhile, so that their leaps show nothing.
+	leapers []string
 }
 
 type numberedKey struct {
@@ -48,33 +50,51 @@ func (f *JSONFormat) readNumbered(o *object) {
 		return
 	}
 	owner := hashNames(f.Table, &o.names)
-	n, awaitsChange := f.numbered[owner], false
+	n, awaitsChange, isEarly := f.numbered[owner], false, false
+	if n == nil {
+		n = f.follow(owner)
+	}
 	for i := range o.members {
 		m := &o.members[i]
-		if !m.word.isUnknown || m.role != readingKey || m.isLabel || n == nil && !mayNumberMachine(m.value) {
+		if !m.word.isUnknown || m.role != readingKey || m.isLabel || m.value.Type == gjson.Null {
 			continue
 		}
-		if n == nil {
-			n = f.follow(owner)
-		}
-		k := n.keys[m.key]
-		if k == nil && mayNumberMachine(m.value) && len(n.keys) < mostLabels {
-			k = new(numberedKey)
-			n.keys[strings.Clone(m.key)] = k
-		}
-		if k == nil || k.isReading || m.value.Type == gjson.Null {
+		k := n.keyOf(m)
+		if k == nil || k.isReading {
 			continue
 		}
-		if k.isReading = !mayNumberMachine(m.value); !k.isReading && f.isOtherMachine(o, m, k, n.last, mix(owner, xxhash.Sum64String(m.key))) {
+		if k.isReading = !mayNumberMachine(m.value); !k.isReading && f.isOtherMachine(o, m, n, mix(owner, xxhash.Sum64String(m.key))) {
 			m.isLabel = true
 			o.addLabel(m.key, m.value.Raw)
 			o.doubt = newDoubt(doubtfulName, m.key, "the number under %.100[1]q seems to tell devices or sensors apart; give --key device=%.100[1]s, --key sensor=%.100[1]s, or --sensor-keys %.100[1]s if it is only a reading")
 		}
-		awaitsChange = awaitsChange || !k.hasChanged
+		if !k.hasChanged && !k.isReading {
+			awaitsChange, isEarly = true, isEarly || len(k.first) < rounds*longestRound
+		}
+	}
+	if isEarly && o.doubt == nil {
+		f.compareOthers(gjson.ParseBytes(n.last), gjson.Parse(o.text), "", n.noteLeaper)
 	}
 	if awaitsChange && len(o.text) <= longestCompared {
 		n.last = append(n.last[:0], o.text...)
 	}
+}
+
+// keyOf returns nil for a key that there is no room for. Half of the room is for those that start with a machine's number.
+func (n *numbered) keyOf(m *member) *numberedKey {
+	k := n.keys[m.key]
+	if k == nil && (len(n.keys) < mostLabels || len(n.keys) < 2*mostLabels && mayNumberMachine(m.value)) {
+		k = new(numberedKey)
+		n.keys[strings.Clone(m.key)] = k
+	}
+	return k
+}
+
+func (n *numbered) noteLeaper(key string, a, b float64) bool {
+	if isLeap(a, b) && len(n.leapers) < mostLabels && !slices.Contains(n.leapers, key) {
+		n.leapers = append(n.leapers, strings.Clone(key))
+	}
+	return false
 }
 
 func (f *JSONFormat) follow(owner uint64) *numbered {
@@ -86,9 +106,9 @@ func (f *JSONFormat) follow(owner uint64) *numbered {
 }
 
 // isOtherMachine takes a key's next number. Once it is a label, the memory has the question, whose answer is the sensors' own number.
-func (f *JSONFormat) isOtherMachine(o *object, m *member, k *numberedKey, last []byte, question uint64) bool {
+func (f *JSONFormat) isOtherMachine(o *object, m *member, n *numbered, question uint64) bool {
 	question = mix(question, highestNumber)
-	number := byte(m.value.Num)
+	k, number := n.keys[m.key], byte(m.value.Num)
 	if f.Memory.knows(question) {
 		return !f.Memory.claim(question, uint64(number))
 	}
@@ -98,8 +118,12 @@ func (f *JSONFormat) isOtherMachine(o *object, m *member, k *numberedKey, last [
 	}
 	isFirstChange := !k.hasChanged && number != k.first[0]
 	k.hasChanged = k.hasChanged || isFirstChange
-	if isFirstChange && f.compareOthers(gjson.ParseBytes(last), gjson.Parse(o.text), m.key, isLeap) ||
-		isEarly && takeTurns(k.first) && f.compareOthers(gjson.ParseBytes(last), gjson.Parse(o.text), m.key, func(a, b float64) bool { return a != b }) {
+	hasOther := func(test func(key string, a, b float64) bool) bool {
+		return f.compareOthers(gjson.ParseBytes(n.last), gjson.Parse(o.text), m.key, test)
+	}
+	leaps := func(key string, a, b float64) bool { return isLeap(a, b) && !slices.Contains(n.leapers, key) }
+	differs := func(_ string, a, b float64) bool { return a != b }
+	if isFirstChange && hasOther(leaps) || isEarly && takeTurns(k.first) && hasOther(differs) {
 		f.Memory.claim(question, uint64(k.first[0]))
 		return true
 	}
@@ -119,7 +143,7 @@ func takeTurns(numbers []byte) bool {
 }
 
 // compareOthers reports whether two objects have, at any depth, a reading besides one key's whose two values pass a test.
-func (f *JSONFormat) compareOthers(before, now gjson.Result, except string, test func(a, b float64) bool) (passes bool) {
+func (f *JSONFormat) compareOthers(before, now gjson.Result, except string, test func(key string, a, b float64) bool) (passes bool) {
 	// An array's keys are positions.
 	earlier := map[string]gjson.Result{}
 	before.ForEach(func(key, value gjson.Result) bool {
@@ -128,11 +152,11 @@ func (f *JSONFormat) compareOthers(before, now gjson.Result, except string, test
 	})
 	now.ForEach(func(key, value gjson.Result) bool {
 		switch w, other := f.wordOf(key.Str), earlier[key.String()]; {
-		case key.String() == except || w.role == timeKey || w.role == ignoredKey:
+		case except != "" && key.String() == except || w.role == timeKey || w.role == ignoredKey:
 		case value.Type == gjson.JSON && other.Type == gjson.JSON:
 			passes = f.compareOthers(other, value, "", test)
 		case value.Type == gjson.Number && other.Type == gjson.Number:
-			passes = test(other.Num, value.Num)
+			passes = test(key.String(), other.Num, value.Num)
 		}
 		return !passes
 	})

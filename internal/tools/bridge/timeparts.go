@@ -3,8 +3,11 @@ package bridge
 import (
 	"errors"
 	"fmt"
+	"math"
+	"regexp"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
 
 	"shoal/internal/tools/vocabulary"
@@ -42,7 +45,7 @@ func (f *JSONFormat) findPart(in gjson.Result, levels int) (found timePart) {
 			}
 		case vocabulary.IsMeridiem(value.Str):
 			next.isMeridiem = true
-		case !w.headsZones && !vocabulary.IsZone(value.Str):
+		case !w.headsZones && !vocabulary.IsZone(value.Str), value.Type == gjson.Number && f.measuresUnder(key.Str, value.Num):
 			return true
 		}
 		if found.key == "" || next.isMeridiem {
@@ -51,6 +54,16 @@ func (f *JSONFormat) findPart(in gjson.Result, levels int) (found timePart) {
 		return !found.isMeridiem
 	})
 	return found
+}
+
+// measuresUnder reports whether a key such as "tz" has had a number that is no offset in any unit, as a torque's is.
+func (f *JSONFormat) measuresUnder(key string, number float64) bool {
+	const quartersPerHour = 4
+	wasMeasured := mix(xxhash.Sum64String(f.Table), xxhash.Sum64String(key))
+	if quarters := number * quartersPerHour; quarters != math.Trunc(quarters) {
+		f.Memory.note(wasMeasured)
+	}
+	return f.Memory.knows(wasMeasured)
 }
 
 func (f *JSONFormat) partIn(e *enclosing, levels int) timePart {
@@ -105,11 +118,15 @@ func (p timePart) agreesWith(given *types.Zone, local int64) bool {
 }
 
 // A key may itself be a time, as in {"2024-03-13T10:00:00Z": {"temp": 21.5}}.
+//
+// A key is one only as a whole: "00:11:22:33:44:55" is an address, and "2024-03-13_oven" a name.
+var wholeClock, afterDate = regexp.MustCompile(`^\d\d?:\d\d(:\d\d(\.\d+)?)?( ?[AP]M|Z)?$`), regexp.MustCompile(`^[-+\d\s:.,/)TZAPM]*$`)
 
 // mayBeMoment is the test of a key that does not depend on when it comes.
 func mayBeMoment(key string) bool {
 	const leastDigits = 10
-	return isWrittenDate(key) || writtenClock.MatchString(key) || len(key) >= leastDigits && isNumeral(key)
+	isDate := isWrittenDate(key) && afterDate.MatchString(key[len(writtenDate.FindString(key)):])
+	return isDate || wholeClock.MatchString(key) || len(key) >= leastDigits && isNumeral(key)
 }
 
 // readMoments reads what stands under such keys. A number that is no recent time is a name, and one that is over a day old may be either.

@@ -112,3 +112,13 @@ func TestAMessageWithAStringThatIsTooLongIsKeptWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestRetainedValuesWithNoTimeDoNotWaitForTheFlagsToBeProved(t *testing.T) {
+	r := newRig(t, "json", "{plant}/{line}/{device}/{sensor}")
+	if _, err := r.broker.Connect(nil).Publish(t.Context(), &paho.Publish{Topic: "p/l/d/s", Payload: []byte("21.5"), QoS: 1, Retain: true}); err != nil {
+		t.Fatal(err)
+	}
+	r.mustStart()
+	r.await(keptWhole, "21.5")
+	r.mustStop()
+}
