@@ -9,6 +9,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A slow scan hid a step of the clocks from a guessed `now()`](a-slow-scan-hid-a-step-of-the-clocks.md)
 - [Two recipes of the manual gave wrong availability](two-recipes-gave-wrong-availability.md)
 - [A DELETE on full disks stopped the cluster](a-delete-on-full-disks-stopped-the-cluster.md)
+- [A refused UPDATE stopped small ones](a-refused-update-stopped-small-ones.md)
 - [A DELETE of wide rows took the replicas past their memory](a-delete-of-wide-rows-took-replicas-past-their-memory.md)
 - [Freezing took each leader past its memory, or never ended](freezing-took-each-leader-past-its-memory.md)
 - [Finalizing left a stopped node behind](finalizing-left-a-stopped-node-behind.md)
@@ -83,6 +84,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Sparkplug lost what a stop had left, and trusted aliases across a gap](sparkplug-lost-what-a-stop-had-left.md): K820, M810, K824
 - [Statuses that nothing explained were taken for good](statuses-were-taken-for-good.md): K812, P804
 - [A value stood beside another line's status](a-value-stood-beside-another-lines-status.md): K810
+- [Four faults around the fixes of statuses and imports](four-faults-around-statuses-and-imports.md)
 - [An import saved half of a last cell, and merged tags that took no turns](an-import-guessed-at-a-cut-and-at-tags.md): K816, P805
 - [Added partitions made a backlog late](added-partitions-made-a-backlog-late.md): O806
 - [An import refused rows whose parents came later, and left a deadline in a pooler](an-import-lost-a-hierarchy-and-left-a-deadline.md): P810, O816

@@ -74,6 +74,8 @@ func ofLine(readings []backend.Reading, line int32) *backend.Reading {
 type suspect struct {
 	status, own                   *backend.Reading
 	hasValue, isRepeat, hasStatus bool
+	// isValueStored is hasValue without the request's earlier lines, whose values may yet be rejected.
+	isValueStored bool
 	// places has what the request has at its time, for each table that its value could be in.
 	places [][]backend.Reading
 	// differs says that its time has another status, which is stored or is an earlier line's.
@@ -106,7 +108,7 @@ func (s *readingStream) withholdStatuses(ctx context.Context, snapshot backend.S
 		if each := &suspects[asked[i].Line]; v != vacant && asked[i].Sensor == each.status.Sensor {
 			each.hasStatus, each.differs = true, v == otherValue
 		} else if v != vacant {
-			each.hasValue, each.isRepeat = true, v == sameValue
+			each.hasValue, each.isValueStored, each.isRepeat = true, true, v == sameValue
 		}
 	}
 	for _, each := range suspects {
@@ -115,7 +117,7 @@ func (s *readingStream) withholdStatuses(ctx context.Context, snapshot backend.S
 			if each.isRepeat && each.own != nil {
 				backend.Reject(each.own, backend.RejectedConflict, backend.OneHasStatus)
 			}
-		} else if !each.hasValue {
+		} else if !each.isValueStored {
 			each.rejectMisfits(sorted)
 		}
 	}

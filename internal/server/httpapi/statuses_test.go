@@ -77,6 +77,8 @@ func TestAValueIsNotSavedBesideAnotherLinesStatus(t *testing.T) {
 				{"mixed", "@ n=7 1\n@,quality=Good m=1 1", 400, "m 1 Good; " + refused},
 				{"together", "@,quality=Bad n=-1 1\n@ n=7 1", 400, refused},
 				{"two", "@,quality=Bad n=-1 1\n@,quality=Good n=7 1", 400, refused},
+				{"twins", "@,quality=Bad n=-1 1", 204, "n -1 bad"},
+				{"twins", "@ n=7 1\n@,quality=Good n=8 1", 400, refused + "; n 8 conflict"},
 				{"field", `@,sensor=n value=-1,quality="Bad" 1`, 204, "n -1 bad"},
 				{"field", `@,sensor=n value=7,quality="Good" 1`, 400, refused},
 				{"before", "@,quality=Bad n=-1 5", 204, "n -1 bad"},

@@ -212,3 +212,17 @@ func TestAFenceSetsItsDeadlineOnlyWithItsStatement(t *testing.T) {
 		t.Errorf("got %v, and afterwards %v", err, after)
 	}
 }
+
+func TestAFencedStatementIsAloneAtAnyDefaultIsolation(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	if _, err := connection.Exec(t.Context(), "SET default_transaction_isolation = 'repeatable read'"); err != nil {
+		t.Fatal(err)
+	}
+	err := new(client.Fence).Write(t.Context(), connection, func(setting string) error {
+		_, err := client.CopySeries(t.Context(), connection, "text_readings", nil, client.CopyMode{OnlyStatuses: true, Setting: setting})
+		return err
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}

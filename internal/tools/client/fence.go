@@ -47,7 +47,7 @@ func (f *Fence) Deadline(ctx context.Context, patience time.Duration, now func()
 func (f *Fence) Close() { f.open = 0 }
 
 // Write makes a try that is one statement. That must follow setting in one message, or in one batch, so that a pooler cannot part
-// the two. setting is a statement with its semicolon, or is empty.
+// the two. setting has statements that each end with a semicolon, or is empty.
 func (f *Fence) Write(ctx context.Context, connection *pgx.Conn, statement func(setting string) error) error {
 	// A statement must have all its input, and have found the readings that it rejects, in time. That takes longer on a slow link.
 	const leastPatience = 5 * time.Second
@@ -68,7 +68,8 @@ func (f *Fence) Write(ctx context.Context, connection *pgx.Conn, statement func(
 		return err
 	case deadline == 0:
 	case isLocal:
-		setting = fmt.Sprintf("SELECT shoal.set_deadline(%d, true);", deadline)
+		// At a higher level the SELECT would fix a snapshot, and the statement would no longer be alone in its transaction.
+		setting = fmt.Sprintf("SET TRANSACTION ISOLATION LEVEL READ COMMITTED;SELECT shoal.set_deadline(%d, true);", deadline)
 	default:
 		// A node of release 0.6.0 keeps one for its whole session.
 		if _, err := connection.Exec(ctx, "SELECT shoal.set_deadline($1)", deadline); err != nil {

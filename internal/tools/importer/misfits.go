@@ -22,6 +22,9 @@ import (
 // A value must not be saved beside a status that came with another, as a file's corrected row would be beside the first file's Bad.
 // A value with no status may stand beside a sound one, since COPY exports the two apart.
 
+// sensorsPerTrip is how many sensors' statuses are asked for in one round trip.
+const sensorsPerTrip = 256
+
 // sensorSpan is the times from a sensor's first stored status to its last.
 type sensorSpan struct {
 	table    string
@@ -33,10 +36,22 @@ type sensorSpan struct {
 func (im *Importer) findMisfits(ctx context.Context) error {
 	err := im.target.Retry(ctx, 0, func(connection *pgx.Conn) error {
 		spans, err := im.readStatusSpans(ctx, connection)
-		for i := 0; i < len(spans) && err == nil; i++ {
-			err = im.compareStatuses(ctx, connection, spans[i])
+		if err != nil {
+			return err
 		}
-		return err
+		for some := range slices.Chunk(spans, sensorsPerTrip) {
+			var batch pgx.Batch
+			for _, span := range some {
+				im.queueComparisons(&batch, span)
+			}
+			if batch.Len() == 0 {
+				continue
+			}
+			if err := connection.SendBatch(ctx, &batch).Close(); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	if err != nil && client.Code(err) != pgerrcode.InsufficientPrivilege {
 		return fmt.Errorf("the sensors' earlier statuses cannot be read: %w", err)
@@ -79,8 +94,8 @@ func (im *Importer) readStatusSpans(ctx context.Context, connection *pgx.Conn) (
 	return spans, nil
 }
 
-// compareStatuses reads a sensor's stored statuses as far as the files' values reach.
-func (im *Importer) compareStatuses(ctx context.Context, connection *pgx.Conn, span sensorSpan) error {
+// queueComparisons asks for a sensor's stored statuses as far as the files' values reach.
+func (im *Importer) queueComparisons(batch *pgx.Batch, span sensorSpan) {
 	statuses := statusesKind + span.table + separator + strings.Join(span.sensor[:], separator) + separator
 	codes := cmp.Or(im.Options.QualityCodes, client.QualityCodes(im.definitions, strings.TrimPrefix(span.table, catalog.TextPrefix)))
 	for _, values := range im.valuesOf(statuses) {
@@ -88,25 +103,30 @@ func (im *Importer) compareStatuses(ctx context.Context, connection *pgx.Conn, s
 		if values.misfits = nil; from > to {
 			continue
 		}
-		own, err := im.firstTexts(im.series[statuses], from, to)
-		if err != nil {
-			return err
-		}
-		var at time.Time
-		var stored string
-		rows, _ := connection.Query(ctx, "SELECT ts, value FROM "+readingsOf(span.table)+" WHERE plant = $1 AND line = $2 AND device = $3 AND sensor = $4 AND ts BETWEEN $5 AND $6",
-			span.sensor[0], span.sensor[1], span.sensor[2], span.sensor[3], time.UnixMicro(from), time.UnixMicro(to))
-		if _, err := pgx.ForEachRow(rows, []any{&at, &stored}, func() error {
-			if text, hasOwn := own[at.UnixMicro()]; hasOwn && text != stored || !hasOwn && codes.IsBad(stored) {
-				values.misfits = append(values.misfits, at.UnixMicro())
+		batch.Queue("SELECT ts, value FROM "+readingsOf(span.table)+" WHERE plant = $1 AND line = $2 AND device = $3 AND sensor = $4 AND ts BETWEEN $5 AND $6",
+			span.sensor[0], span.sensor[1], span.sensor[2], span.sensor[3], time.UnixMicro(from), time.UnixMicro(to),
+		).Query(func(stored pgx.Rows) error {
+			own, err := im.firstTexts(im.series[statuses], from, to)
+			if err == nil {
+				values.misfits, err = misfitsAmong(stored, own, codes)
 			}
-			return nil
-		}); err != nil {
 			return err
-		}
-		slices.Sort(values.misfits)
+		})
 	}
-	return nil
+}
+
+// misfitsAmong returns, in order, the times of the stored statuses that differ from the files' own, or are bad where those have none.
+func misfitsAmong(stored pgx.Rows, own map[int64]string, codes quality.Codes) (times []int64, _ error) {
+	var at time.Time
+	var status string
+	_, err := pgx.ForEachRow(stored, []any{&at, &status}, func() error {
+		if text, hasOwn := own[at.UnixMicro()]; hasOwn && text != status || !hasOwn && codes.IsBad(status) {
+			times = append(times, at.UnixMicro())
+		}
+		return nil
+	})
+	slices.Sort(times)
+	return times, err
 }
 
 // firstTexts returns the first text of each time of a series, which may be nil, between two times.

@@ -202,6 +202,17 @@ func TestAZoneUnderAnyHeadingIsUsedOrRefused(t *testing.T) {
 	)...)
 }
 
+func TestASensorThatIsHeadedLikeAZoneIsRead(t *testing.T) {
+	t.Parallel()
+	file := "time,TZ1,dwell_time_zone_1\n"
+	for i := range 60 {
+		file += fmt.Sprintf("2024-03-13 10:%02d,180.%[1]d1,30.%[1]d1\n", i)
+	}
+	if report, err := checker(t)(file); err != nil || report.Malformed != 0 {
+		t.Errorf("got %+v, %v", report, err)
+	}
+}
+
 func TestABadStatusUnderAnUnknownHeadingRefusesTheFile(t *testing.T) {
 	t.Parallel()
 	expect(t, "",

@@ -145,8 +145,8 @@ func (s *sender) send(ctx context.Context) error {
 			valueType := map[bool]string{true: "text", false: "float8"}[s.has(client.TextTable, table)]
 			err = s.fence.Write(ctx, connection, func(setting string) error {
 				var batch pgx.Batch
-				if setting != "" {
-					batch.Queue(setting)
+				for statement := range strings.FieldsFuncSeq(setting, func(r rune) bool { return r == ';' }) {
+					batch.Queue(statement)
 				}
 				batch.Queue(fmt.Sprintf(`INSERT INTO %s SELECT unnest($1::text[]), unnest($2::text[]), unnest($3::text[]), unnest($4::text[]), unnest($5::text[])::timestamptz,
 					unnest($6::text[])::%s, unnest($7::text[]), now() ON CONFLICT DO NOTHING`, client.Table(catalog.RejectedPrefix+table), valueType), f[0], f[1], f[2], f[3], f[4], f[5], f[6])

@@ -42,12 +42,20 @@ func (l *layout) checkStrayZones() error {
 		zone, err := namedZone(cell)
 		return err == nil && l.Zone != nil && zone.Name() == l.Zone.Name()
 	}
-	for _, column := range l.unused(func(c int) bool { return hintsAtZone(l.free[c]) || l.mostly(c, mayNameZone) }) {
+	mayHaveZones := func(c int) bool { return hintsAtZone(l.free[c]) && !l.isMeasured(c) || l.mostly(c, mayNameZone) }
+	for _, column := range l.unused(mayHaveZones) {
 		if cells := slices.Compact(l.cells(column)); count(cells, isGiven) < len(cells) {
-			return fmt.Errorf("the column %[1]q has %[2]q, and may hold the zone of the times; write them with their offsets, or give their zone with --time-zone, and --ignore %[1]q", l.headings[column], cells[0])
+			return fmt.Errorf("the column %[1]q has %[2]q, and may hold the zone of the times; write them with their offsets, or give their zone with --time-zone, and --ignore %[1]q; "+
+				"if it is a sensor, list it among --sensor-columns", l.headings[column], cells[0])
 		}
 	}
 	return nil
+}
+
+// isMeasured reports whether a column has more numbers than the world has offsets, as that of an oven's zone does.
+func (l *layout) isMeasured(column int) bool {
+	const mostOffsets = 40
+	return count(slices.Compact(slices.Sorted(slices.Values(l.cells(column)))), isNumeral) > mostOffsets
 }
 
 // zonesInTitle returns the zones that a title such as "Time zone: America/Chicago" names.
