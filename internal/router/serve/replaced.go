@@ -25,6 +25,8 @@ const (
 	committedCopies, preparedCopies = 2, 3
 	// A leader lends one part in roomShare of a disk's room. Compactions and other leaders need the rest.
 	roomShare = 2
+	// Changes that need at most smallBytes have one part in smallShare besides, so a large one cannot shut them out.
+	smallBytes, smallShare = 256 << 10, 8
 	// A loan counts for lentSeconds. By then gossip shows the room that it took.
 	lentSeconds = 10
 )
@@ -67,8 +69,8 @@ func (srv *Server) lendFor(local *replica.Local, change *command.Change) *sqlsta
 		copies = preparedCopies
 	}
 	var short []topology.NodeID
-	if srv.loans.admit(srv.now(), copies*bytes, func(total int64) bool {
-		short = srv.lendingLess(local.Range, roomShare*total)
+	if srv.loans.lend(srv.now(), copies*bytes, func(room int64) bool {
+		short = srv.lendingLess(local.Range, room)
 		return local.Range.HasMajority(func(node topology.NodeID) bool { return !slices.Contains(short, node) && !srv.config.Room(node).Down }) ||
 			len(short) == 0
 	}) {
@@ -87,6 +89,17 @@ func (srv *Server) lendingLess(r *topology.Range, bytes int64) (nodes []topology
 		}
 	}
 	return nodes
+}
+
+// shares has a node's loans from each of the two.
+type shares struct{ small, common loans }
+
+// lend counts some bytes, if the disks have the room that calls for.
+func (l *shares) lend(now time.Duration, bytes int64, haveRoom func(room int64) bool) bool {
+	if bytes <= smallBytes && l.small.admit(now, bytes, func(total int64) bool { return haveRoom(smallShare * total) }) {
+		return true
+	}
+	return l.common.admit(now, bytes, func(total int64) bool { return haveRoom(roomShare * total) })
 }
 
 // loans holds the room that a node has lately promised in the ranges that it leads, by the second.

@@ -18,3 +18,17 @@ func TestChangesDoNotCountOnTheSameRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeChangeLeavesRoomForSmallOnes(t *testing.T) {
+	const room, row = 64 << 20, 1 << 10
+	var l shares
+	takeAll := func(bytes int64) (total int64) {
+		for l.lend(0, bytes, func(needed int64) bool { return needed <= room }) {
+			total += bytes
+		}
+		return total
+	}
+	if large, small := takeAll(2*smallBytes), takeAll(row); large != room/roomShare || small != room/smallShare {
+		t.Errorf("large changes got %d bytes, and then small ones %d", large, small)
+	}
+}

@@ -87,7 +87,7 @@ type Server struct {
 	busy     busyMeter
 	serving  servingTable
 	staged   stagedLedger
-	loans    loans
+	loans    shares
 	lent     lentSensors
 	queues   queues.Queues
 	held     *reorder.Buffer
