@@ -12,6 +12,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A refused UPDATE stopped small ones](a-refused-update-stopped-small-ones.md)
 - [A DELETE of wide rows took the replicas past their memory](a-delete-of-wide-rows-took-replicas-past-their-memory.md)
 - [Freezing took each leader past its memory, or never ended](freezing-took-each-leader-past-its-memory.md)
+- [Freezing lost a bucket that queries could read](freezing-lost-a-large-bucket.md)
 - [Finalizing left a stopped node behind](finalizing-left-a-stopped-node-behind.md)
 - [Readers of one large commit killed their node](readers-of-a-large-commit-killed-their-node.md)
 

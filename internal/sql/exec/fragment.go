@@ -93,16 +93,7 @@ func (e *Executor) execute(ctx context.Context, f *fragment, args []byte, views 
 			return result, resume, err
 		}
 	}
-	return nil, keys.Max, errDeviceTooLarge()
-}
-
-func errDeviceTooLarge() *sqlstate.Error {
-	return sqlstate.Errorf(sqlstate.PastLimit, "one device gives this query more than %d MiB of rows; narrow the time window", maxPageBytes>>20)
-}
-
-// IsDeviceTooLarge reports whether a query has met a limit that is the same on every node, whatever its memory.
-func IsDeviceTooLarge(err error) bool {
-	return sqlstate.Is(err, sqlstate.PastLimit) && sqlstate.From(err).Message == errDeviceTooLarge().Message
+	return nil, keys.Max, sqlstate.Errorf(sqlstate.PastLimit, "one device gives this query more than %d MiB of rows; narrow the time window", maxPageBytes>>20)
 }
 
 // fillPage runs a fragment on at most so many devices, and says how many it came to.

@@ -9,8 +9,8 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/sql/exec"
 	"shoal/internal/sql/plan"
+	"shoal/internal/sql/timeline"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -127,7 +127,7 @@ func isDueToReadings(err error) bool {
 		return false
 	}
 	code := sqlstate.From(err).Code
-	return pgerrcode.IsDataException(code) || code == pgerrcode.FeatureNotSupported || exec.IsDeviceTooLarge(err)
+	return pgerrcode.IsDataException(code) || code == pgerrcode.FeatureNotSupported
 }
 
 // storeWhole marks the states of a lone part that raise an error as failed. A query of them has failed while they
@@ -135,12 +135,12 @@ func isDueToReadings(err error) bool {
 func (s *step) storeWhole(p piece, isOnePart bool) error {
 	found := states{held: s.Memory.Reserve(memory.Queries)}
 	defer found.held.Release()
-	err := s.read(&found, p, s.rollup.Names)
+	err := s.read(&found, p, s.rollup.Names, s.readParts)
 	if isOnePart && mayPassInHalves(err) {
 		found.fixed, found.summaries, err = nil, nil, nil
 		found.held.Release()
 		for i := 0; i < len(s.rollup.Names) && err == nil; i++ {
-			if err = s.read(&found, p, s.rollup.Names[i:i+1]); isDueToReadings(err) {
+			if err = s.read(&found, p, s.rollup.Names[i:i+1], s.readLoneState); isDueToReadings(err) {
 				name := s.rollup.Names[i] + p.sensors[0][catalog.SensorColumn].Text()
 				failed := backend.Reading{Table: s.rollup.Frozen.ID, Device: deviceOf(p.sensors[0]), Sensor: name, Time: p.from, Value: plan.FailedState()}
 				found.fixed, err = append(found.fixed, failed), nil
@@ -153,21 +153,9 @@ func (s *step) storeWhole(p piece, isOnePart bool) error {
 	return s.storeStates(&found)
 }
 
-// read adds some states of a piece's parts.
-func (s *step) read(found *states, p piece, names []string) error {
-	// A state is held as a reading, which the write copies.
-	statesBytes := 2 * s.partWidth() * int(unsafe.Sizeof(backend.Reading{}))
-	q := s.newQuery()
-	var parts [][]types.Value
-	err := s.stream(s.rollup.Parts(q.readings(p.from, p.end, p.where(q)), names, q.newColumn), s.Memory, func(rows [][]types.Value) error {
-		for _, row := range rows {
-			if err := found.held.Grow(int64(types.RowFootprint(row) + statesBytes)); err != nil {
-				return fmt.Errorf("%w: %w", errTooLarge, err)
-			}
-		}
-		parts = appendCopies(parts, rows)
-		return nil
-	})
+// read adds some states of a piece's parts, which it gets from fetch.
+func (s *step) read(found *states, p piece, names []string, fetch func(*states, piece, []string) ([][]types.Value, error)) error {
+	parts, err := fetch(found, p, names)
 	sortRows(parts)
 	for count := 0; err == nil && len(parts) > 0; parts = parts[count:] {
 		for count = 1; count < len(parts) && slices.Equal(parts[count][:catalog.TimeColumn], parts[0][:catalog.TimeColumn]); {
@@ -178,4 +166,65 @@ func (s *step) read(found *states, p piece, names []string) error {
 		}
 	}
 	return err
+}
+
+// readParts returns a row with some states for each of a piece's parts.
+func (s *step) readParts(found *states, p piece, names []string) (parts [][]types.Value, _ error) {
+	// A state is held as a reading, which the write copies.
+	statesBytes := 2 * s.partWidth() * int(unsafe.Sizeof(backend.Reading{}))
+	q := s.newQuery()
+	err := s.stream(s.rollup.Parts(q.readings(p.from, p.end, p.where(q)), names, q.newColumn), s.Memory, func(rows [][]types.Value) error {
+		for _, row := range rows {
+			if err := found.hold(types.RowFootprint(row) + statesBytes); err != nil {
+				return err
+			}
+		}
+		parts = appendCopies(parts, rows)
+		return nil
+	})
+	return parts, err
+}
+
+func (found *states) hold(bytes int) error {
+	if err := found.held.Grow(int64(bytes)); err != nil {
+		return fmt.Errorf("%w: %w", errTooLarge, err)
+	}
+	return nil
+}
+
+// readLoneState is readParts for one state of one part. A query can use periods that are too many to leave their replica
+// at once, so those are read in stretches of time, and joined.
+func (s *step) readLoneState(found *states, p piece, names []string) ([][]types.Value, error) {
+	if summary := s.newSummary(names[0]); summary == nil || !summary.HasPeriods() {
+		return s.readParts(found, p, names)
+	}
+	rows, err := s.readStretches(found, p, names)
+	rows = slices.DeleteFunc(rows, func(row []types.Value) bool { return row[catalog.ValueColumn].IsNull() })
+	if err != nil || len(rows) < 2 {
+		return rows, err
+	}
+	var paid int
+	hold := func(bytes int) (err error) {
+		if bytes > paid {
+			err, paid = found.hold(bytes-paid), bytes
+		}
+		return err
+	}
+	joined, err := timeline.JoinStates(plan.Map(rows, func(row []types.Value) string { return row[catalog.ValueColumn].Text() }), hold, timeline.Unpaced{})
+	rows[0][catalog.ValueColumn] = types.NewText(joined)
+	return rows[:1], err
+}
+
+// readStretches is readParts, but halves the time for as long as a replica refuses to give so much.
+func (s *step) readStretches(found *states, p piece, names []string) ([][]types.Value, error) {
+	rows, err := s.readParts(found, p, names)
+	middle := p.from/2 + p.end/2
+	if !sqlstate.Is(err, sqlstate.PastLimit) || errors.Is(err, errTooLarge) || middle <= p.from || middle >= p.end {
+		return rows, err
+	}
+	if rows, err = s.readStretches(found, piece{p.sensors, p.from, middle}, names); err != nil {
+		return nil, err
+	}
+	later, err := s.readStretches(found, piece{p.sensors, middle, p.end}, names)
+	return append(rows, later...), err
 }

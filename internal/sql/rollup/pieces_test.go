@@ -112,6 +112,17 @@ func TestAStepThatIsTooLargeForOneSensorGoesBucketByBucket(t *testing.T) {
 	p.expect("SELECT count(*) FROM readings", "0")
 }
 
+func TestABucketWithMorePeriodsThanAReplicaGivesAtOnceIsFrozenWhole(t *testing.T) {
+	const question = "SELECT count(*), sum(n), sum(duration_in(states, 1)), (SELECT count(*) FROM v, state_timeline(states)) FROM v"
+	p := newFilledPlant(t, "INSERT INTO readings SELECT 'p', 'l', 'd', 's', '2024-10-25'::timestamptz + g * interval '10 s', g / 3 % 2 FROM generate_series(0, 7999) g",
+		"SELECT plant, line, device, sensor, time_bucket('1 day', ts), count(*) n, state_agg(ts, value) states FROM readings GROUP BY 1, 2, 3, 4, 5")
+	want := p.Must(question).String()
+	p.giveUp("readings", 48)
+	p.freezeBy(rollup.Freezer{Reader: narrowReader{p.cluster}, Writer: overwriting{p.cluster}, Schema: p.cluster})
+	p.expect(question, want)
+	p.expect("SELECT count(*) FROM readings", "0")
+}
+
 func TestFreezingFitsItselfIntoASmallBudget(t *testing.T) {
 	p := newPlant(t, "'1 min', ts", "count(*), avg(value), min(value), max(value)")
 	want := p.Must(all).String()

@@ -82,7 +82,7 @@ func (p *Parted) Decode(encoded string) (err error) {
 	case types.CounterSummary:
 		p.counter, err = DecodeCounter(encoded)
 	default:
-		p.states, err = DecodeStates(encoded, unpaced{})
+		p.states, err = DecodeStates(encoded, Unpaced{})
 		p.periods = 0
 		for range p.Periods() {
 			p.periods++
@@ -116,7 +116,7 @@ func (p *Parted) Set(field int, value types.Value) {
 }
 
 // Periods yields those of what was decoded.
-func (p *Parted) Periods() iter.Seq[Period] { return p.states.Periods(unpaced{}) }
+func (p *Parted) Periods() iter.Seq[Period] { return p.states.Periods(Unpaced{}) }
 
 // States returns the ends of a summary of states, and whether those are numbers, as its fields have been set.
 func (p *Parted) States() (_ Ends, numbers bool) { return p.states.Ends, p.states.Numbers }
@@ -133,8 +133,11 @@ func (p *Parted) Encode(periods *StatesWriter) (encoded string, whole bool) {
 	return periods.Encode(), int64(periods.count) == p.periods
 }
 
-type unpaced struct{}
+// Unpaced is the Pace of work that is never cut short.
+type Unpaced struct{}
 
-func (unpaced) Step() bool { return true }
+// Step implements Pace.
+func (Unpaced) Step() bool { return true }
 
-func (unpaced) Pass(int) bool { return true }
+// Pass implements Pace.
+func (Unpaced) Pass(int) bool { return true }
