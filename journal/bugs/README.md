@@ -81,6 +81,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [`shoal mqtt` forgot what earlier connections had shown](mqtt-forgot-across-connections.md): M803, M804, M807, M809, M805
 - [Full memory refused a whole backlog, or only a value's status](full-memory-refused-too-much-or-too-little.md): M808, M802, M806
 - [More of JSON was guessed at](json-was-guessed-at.md): K804, K806, P802, P803, N931, N934
+- [A wrong flag of `shoal mqtt` still cost something](a-wrong-flag-still-cost-something.md)
 - [Two clusters shared one session of MQTT](two-clusters-shared-an-mqtt-session.md): N933
 - [Sparkplug lost what a stop had left, and trusted aliases across a gap](sparkplug-lost-what-a-stop-had-left.md): K820, M810, K824
 - [Statuses that nothing explained were taken for good](statuses-were-taken-for-good.md): K812, P804

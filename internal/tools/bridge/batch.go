@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"sort"
 	"strconv"
@@ -24,15 +25,16 @@ type Batch struct {
 	// Counts has the messages, and those that were missed. refusedBytes is the size of refused.
 	Counts       Counts
 	refusedBytes int
-	// lastRefusal is the cause of the last.
+	// lastRefusal is the cause of the last, and untimed counts those for ErrRetained.
 	lastRefusal string
+	untimed     int64
 }
 
 // Delivery is a message that the broker keeps until it is acknowledged.
 type Delivery struct {
 	Span
 	PacketID uint16
-	// IsKept is false if the broker would not send it again after all. IsOwed is false once its connection has ended.
+	// IsKept is false if leaving it with the broker would save nothing more. IsOwed is false once its connection has ended.
 	IsKept, IsOwed bool
 	// doubtful, unless it is 0, is the time of its lines that may repeat another message's.
 	Doubtful int64
@@ -72,6 +74,9 @@ func (b *Batch) CheckRoom() error {
 // Refuse notes what cannot be read of a message, which KeepWhole must then keep. Past what a node would record, it only counts.
 func (b *Batch) Refuse(topic string, text []byte, cause error) {
 	b.Counts.Refused, b.lastRefusal = b.Counts.Refused+1, fmt.Sprintf("%.500v", cause)
+	if errors.Is(cause, ErrRetained) {
+		b.untimed++
+	}
 	b.Record(topic, text, cause)
 }
 

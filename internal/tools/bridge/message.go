@@ -31,6 +31,8 @@ type Message struct {
 	Follows int64
 	// CountsFromArrival is set by a Decoder that has made other times of Arrived.
 	CountsFromArrival bool
+	// LacksOnlyTime is set by DecodeOrKeep if it is refused, and for nothing but ErrRetained. No other flags would save it.
+	LacksOnlyTime bool
 	// Receipt is empty, or a field that no other message has. It is saved beside each reading whose time is made of Arrived.
 	// If two messages give a sensor one time, the cluster then keeps a conflict, even where their readings are equal.
 	Receipt []byte

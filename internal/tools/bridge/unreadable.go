@@ -36,8 +36,9 @@ var ErrLongString = fmt.Errorf("a string has over %d KiB", backend.MaxTextBytes>
 
 // DecodeOrKeep decodes a message, and keeps all of it if any of it is refused.
 func DecodeOrKeep(d Decoder, m *Message, out *Batch) {
-	before := out.Counts.Refused
-	if d.Decode(m, out); out.Counts.Refused > before {
+	refused, untimed := out.Counts.Refused, out.untimed
+	if d.Decode(m, out); out.Counts.Refused > refused {
+		m.LacksOnlyTime = out.Counts.Refused-refused == out.untimed-untimed
 		out.KeepWhole(m)
 	}
 }

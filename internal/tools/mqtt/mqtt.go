@@ -55,7 +55,7 @@ type plainFormat struct {
 func (f plainFormat) decode(m *message, out *bridge.Batch) {
 	plain := bridge.Message{Topic: m.topic, Payload: m.payload, Source: f.topics.names(m.topic), Retained: m.retained, Arrived: m.arrived, Follows: m.follows}
 	bridge.DecodeOrKeep(f.Decoder, &plain, out)
-	m.countsFromArrival = plain.CountsFromArrival
+	m.countsFromArrival, m.lacksOnlyTime = plain.CountsFromArrival, plain.LacksOnlyTime
 }
 
 // message is one that the broker has sent.
@@ -74,8 +74,8 @@ type message struct {
 	follows int64
 	// countsFromArrival is set by a format that has made other times of arrived. They would differ if the message came again.
 	countsFromArrival bool
-	// isKeptWhole says that a batch has the lines that keep it.
-	isKeptWhole bool
+	// isKeptWhole says that a batch has the lines that keep it. lacksOnlyTime is bridge.Message.LacksOnlyTime.
+	isKeptWhole, lacksOnlyTime bool
 }
 
 // refuse notes what cannot be read of a message of Sparkplug, and keeps all of that once.
@@ -246,6 +246,9 @@ func (s *subscriber) saveNext(ctx context.Context, c *connection, isStopping boo
 	b, open := new(parcel), true
 	if s.poster.HasRoom() {
 		b, open = c.queue.take(ctx)
+	} else if ctx.Err() != nil {
+		// Lines that wait for a proof of the flags make no request, which would fail now.
+		return true, nil
 	}
 	s.session.write(c.queue.roster(s.poster.WaitsFor == ""))
 	s.session.write(c.queue.memoryFiles(false))

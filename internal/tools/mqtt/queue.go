@@ -111,7 +111,7 @@ func (q *queue) add(m *message) bool {
 	}
 	d := bridge.Delivery{Span: bridge.Span{From: from, To: len(b.Lines)}, PacketID: m.packetID, IsOwed: m.packetID != 0}
 	// Retained values with no time are refused whatever the flags, and there may be more of them than the window has room for.
-	d.IsKept = d.IsOwed && !m.retained
+	d.IsKept = d.IsOwed && !m.lacksOnlyTime
 	if mayBeSaved || m.countsFromArrival && novelty != isNew {
 		d.Doubtful = bridge.AnyTime
 	} else if novelty == isDoubtful || novelty == isTwin {

@@ -1,8 +1,11 @@
 package mqtt
 
 import (
+	"bytes"
+	"context"
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -121,4 +124,41 @@ func TestRetainedValuesWithNoTimeDoNotWaitForTheFlagsToBeProved(t *testing.T) {
 	r.mustStart()
 	r.await(keptWhole, "21.5")
 	r.mustStop()
+}
+
+// unproved returns a subscriber that has read nothing with its flags, and a connection whose messages the test adds.
+func (r *rig) unproved() (*subscriber, *connection) {
+	topics, err := parseTopics(&r.config)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	s := &subscriber{poster: bridge.NewPoster(&r.config.Settings), session: new(session),
+		intake: intake{topics: topics, format: plainFormat{bridge.NewJSONFormat(&r.config.Settings), topics}}}
+	return s, &connection{queue: newQueue(&s.intake)}
+}
+
+func TestAStopEndsWhileAWrongFlagHasFilledTheRoom(t *testing.T) {
+	s, c := newRig(t, "json", "+/+/+").unproved()
+	c.queue.add(&message{topic: "p/l/d", payload: bytes.Repeat([]byte("{"), bridge.BatchBytes), packetID: 1})
+	if _, err := s.saveNext(t.Context(), c, false); err != nil || s.poster.HasRoom() {
+		t.Fatalf("%d bytes wait: %v", len(s.poster.Waiting.Lines), err)
+	}
+	overdue, giveUp := context.WithCancel(t.Context())
+	giveUp()
+	if isOver, _ := s.saveNext(overdue, c, true); !isOver || !strings.Contains(s.poster.WaitsFor, "--keep-unreadable") {
+		t.Errorf("it is over: %v, and waits for %q", isOver, s.poster.WaitsFor)
+	}
+}
+
+func TestARetainedMessageThatOtherFlagsMayReadStaysWithTheBroker(t *testing.T) {
+	r := newRig(t, "json", "+/+/+")
+	s, c := r.unproved()
+	for i, payload := range []string{`{"a": 1}`, `{"a": `, `{"a": 1, "wave": [1, 2]}`} {
+		c.queue.add(&message{topic: fmt.Sprint("p/l/", i), payload: []byte(payload), packetID: uint16(1 + i), retained: true})
+	}
+	b, _ := c.queue.take(t.Context())
+	if saved, err := s.poster.Save(t.Context(), &b.Batch); err != nil || !slices.Equal(saved, []uint16{1}) {
+		t.Errorf("%v may be acknowledged: %v", saved, err)
+	}
+	r.await(keptWhole, `{"a": 1}`)
 }
