@@ -15,6 +15,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Freezing lost a bucket that queries could read](freezing-lost-a-large-bucket.md)
 - [Finalizing left a stopped node behind](finalizing-left-a-stopped-node-behind.md)
 - [Readers of one large commit killed their node](readers-of-a-large-commit-killed-their-node.md)
+- [A slow client lost the refusal of its message](a-slow-client-lost-the-refusal-of-its-message.md)
 
 ## Requests, locks and feeds
 
