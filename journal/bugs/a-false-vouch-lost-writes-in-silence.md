@@ -9,7 +9,8 @@ A range also remembered only 32 leaps of terms, and the pieces of a split none.
 
 **Fix.** The second round is back at every version. A range keeps 4,096 leaps, and its pieces inherit those of ranges that were merged away. Leaps decide nothing that is replicated, so replicas of 0.6.0 may keep fewer.
 
-At first the pieces inherited all. A model that reviewed this showed that a piece then stopped its parent, once that had been recovered from before a true vouch.
+At first the pieces inherited all. A model that reviewed this suspected that a piece would then stop its parent, once that had been recovered from before a true vouch.
+A unit test shows that. Real nodes did not, in four runs, since `shoal recover` revives a copy that missed a split under a new id.
 A recovery now also forgets its range's leaps (`TestARecoveredRangeIsNotStoppedByALeapThatItGaveUp`).
 
 Stopping at any entry that a leap cuts off costs no round. But a holder cannot tell an entry that its peer has forgotten from one that never arrived, so every true vouch under load would have left two histories.

@@ -11,4 +11,5 @@
 
 The last has no safe remedy without the operator. `whenScaled: Delete` makes a scale to 0 destroy the cluster. A drained node that joined again by itself would do so before it was scaled away, as its container restarts.
 
-**Tests.** `node`: `TestANodeStaysAvailableBesideARangeThatHasLostTwoVoters`. `.ci/test-kubernetes` checks the strategy, and that the manifest has no job.
+**Tests.** `node`: `TestANodeStaysAvailableBesideARangeThatHasLostTwoVoters`. `.ci/test-kubernetes` checks the strategy, that the manifest has no job, and that the update ends if it cannot list the pods.
+A reviewer found, with a `kubectl` that fails, that the script at first took a failed list for an empty one, and then waited for a day.
