@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -13,15 +14,17 @@ import (
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // Some forms of ALTER TABLE store every row again under a new id. A survivor that has missed that has none of the table's rows,
 // however old they are, but for those under the former id. Those would be freed as a dropped table's, so they become a table.
+// If the rewrite moved the rows, other ranges had the earlier ones, and may have freed them.
 
 // freeingTimeout outlasts a command that frees a table, which a node may have sent before it heard that the table is kept.
 const freeingTimeout = 3 * time.Second
 
-// KeptRows says that some spans may lack all rows of a table, and names the table that has those from before.
+// KeptRows says that some spans may lack all rows of a table, and names the table that has those from before, if any are left.
 type KeptRows struct {
 	Table, In string
 	Spans     []keys.Span
@@ -32,8 +35,11 @@ func (k KeptRows) String() string {
 	for i, span := range k.Spans {
 		spans[i] = span.String()
 	}
-	return fmt.Sprintf("table %q may lack all its rows of %s, as ALTER TABLE has lately stored them again; the earlier rows are kept in the table %q",
-		k.Table, strings.Join(spans, " and "), k.In)
+	lack := fmt.Sprintf("table %q may lack all its rows of %s", k.Table, strings.Join(spans, " and "))
+	if k.In == "" {
+		return lack + ": a change of its primary key has moved its rows, the survivor has none, and the earlier ones are freed"
+	}
+	return fmt.Sprintf("%s, as ALTER TABLE has lately stored them again; the earlier rows are kept in the table %q", lack, k.In)
 }
 
 // heldAmong returns those of some tables of which a replica has rows.
@@ -46,32 +52,66 @@ func heldAmong(tables []catalog.TableID, data statemachine.Range) []catalog.Tabl
 }
 
 // keepFormers edits a catalog for some survivors, and returns what was kept before with what is now.
-func keepFormers(c *catalog.Catalog, survivors []Copy, before []KeptRows) []KeptRows {
+func (found *survey) keepFormers(c *catalog.Catalog, survivors []Copy, before []KeptRows) []KeptRows {
 	kept := slices.Clone(before)
+	note := func(table, in string, survivor Copy) {
+		if i := slices.IndexFunc(kept, func(k KeptRows) bool { return k.Table == table && k.In == in }); i >= 0 {
+			kept[i].Spans = slices.Concat(kept[i].Spans, survivor.Spans())
+		} else {
+			kept = append(kept, KeptRows{table, in, survivor.Spans()})
+		}
+	}
 	for _, survivor := range survivors {
 		if survivor.Current {
 			continue
 		}
-		for _, id := range survivor.Formers {
-			table, in := c.KeepFormer(id)
-			if i := slices.IndexFunc(kept, func(k KeptRows) bool { return k.In == in }); i >= 0 {
-				kept[i].Spans = slices.Concat(kept[i].Spans, survivor.Spans())
-			} else if in != "" {
-				kept = append(kept, KeptRows{table, in, survivor.Spans()})
+		ids := slices.Clone(survivor.Formers)
+		for _, table := range movedWithout(c, survivor) {
+			left := found.formersLeft(table)
+			if ids = append(ids, left...); len(left) == 0 {
+				note(table.Name, "", survivor)
+			}
+		}
+		slices.Sort(ids)
+		for _, id := range slices.Compact(ids) {
+			if table, in := c.KeepFormer(id); in != "" {
+				note(table, in, survivor)
 			}
 		}
 	}
 	return kept
 }
 
+// movedWithout returns the tables that have moved to ranges of a survivor's kind, and of which it has no rows.
+func movedWithout(c *catalog.Catalog, survivor Copy) (tables []*catalog.Table) {
+	for _, name := range slices.Sorted(maps.Keys(c.Tables)) {
+		table, id := c.Tables[name], survivor.Range.ID
+		belongs := id != topology.MetaRange && (id == topology.GlobalRange) == (table.Kind == catalog.GlobalTable)
+		if belongs && table.HasMoved() && !slices.Contains(survivor.Formers, table.ID) {
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}
+
+// formersLeft returns the former ids of a table under which any copy still has rows.
+func (found *survey) formersLeft(table *catalog.Table) (ids []catalog.TableID) {
+	for _, former := range table.Formers {
+		if slices.ContainsFunc(found.copies, func(c Copy) bool { return slices.Contains(c.Formers, former.ID) }) {
+			ids = append(ids, former.ID)
+		}
+	}
+	return ids
+}
+
 // keepRewritten comes before survivors are revived.
-func (s service) keepRewritten(ctx context.Context, survivors []Copy, done *Plan) error {
-	if len(keepFormers(s.meta.Catalog().Clone(), survivors, nil)) == 0 {
+func (s service) keepRewritten(ctx context.Context, found *survey, survivors []Copy, done *Plan) error {
+	if len(found.keepFormers(s.meta.Catalog().Clone(), survivors, nil)) == 0 {
 		return nil
 	}
 	var added, all []KeptRows
 	err := s.announce(ctx, func(c *catalog.Catalog) {
-		added, all = keepFormers(c, survivors, nil), keepFormers(c, survivors, done.Kept)
+		added, all = found.keepFormers(c, survivors, nil), found.keepFormers(c, survivors, done.Kept)
 	})
 	if err != nil {
 		return fmt.Errorf("keeping the rows of tables that were stored again: %w", err)

@@ -181,7 +181,7 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 	if slices.Sort(plan.Vouched); !order.Apply {
 		plan.Reindex = needsReindex(known, len(plan.Revive) > 0)
 		plan.Unmendable, plan.Gaps = found.unmendable(plan.Revive), describeGaps(known)
-		plan.Kept = keepFormers(known.Clone(), plan.Revive, nil)
+		plan.Kept = found.keepFormers(known.Clone(), plan.Revive, nil)
 		return s.planLosses(ctx, found, plan)
 	}
 	if plan.MetaGone {
@@ -312,7 +312,7 @@ func (s service) reviveData(ctx context.Context, lost []topology.NodeID, done *P
 		if err := s.setAside(ctx, found, due, done); err != nil {
 			return err
 		}
-		if err := errors.Join(s.announceMendings(ctx, found, due), s.keepRewritten(ctx, due, done), s.unfillViews(ctx, due)); err != nil {
+		if err := errors.Join(s.announceMendings(ctx, found, due), s.keepRewritten(ctx, found, due, done), s.unfillViews(ctx, due)); err != nil {
 			return err
 		}
 		for _, survivor := range due {

@@ -138,7 +138,11 @@ func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
 			lost.Range, lost.Rollup, time.UnixMicro(lost.Before).UTC().Format(time.RFC3339))
 	}
 	for _, kept := range plan.Kept {
-		fmt.Fprintf(out, "The %s. Copy back those of these keys that it lacks, and then drop that table.\n", kept)
+		advice := "Copy back the rows that it lacks there, and then drop that table."
+		if kept.In == "" {
+			advice = "Compare it with a backup."
+		}
+		fmt.Fprintf(out, "The %s. %s\n", kept, advice)
 	}
 	for _, gap := range plan.Gaps {
 		fmt.Fprintf(out, "A recovery may have lost some of %s. They are read as they are from now on.\n", gap)

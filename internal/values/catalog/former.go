@@ -34,9 +34,17 @@ func (c *Catalog) NoteFormer(table *Table) {
 	table.Formers = all[max(0, len(all)-maxFormers):]
 }
 
-// FormerIDs lists the ids of all tables' Formers.
+// HasMoved reports whether a rewrite has taken a table's rows from the small tables' range to those of devices, or the other way.
+func (t *Table) HasMoved() bool {
+	return slices.ContainsFunc(t.Formers, func(former Former) bool { return former.Kind != t.Kind })
+}
+
+// FormerIDs lists the ids of all tables' Formers, and of the tables that have moved.
 func (c *Catalog) FormerIDs() (ids []TableID) {
 	for _, table := range c.Tables {
+		if table.HasMoved() {
+			ids = append(ids, table.ID)
+		}
 		for _, former := range table.Formers {
 			ids = append(ids, former.ID)
 		}
