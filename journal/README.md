@@ -14,6 +14,7 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 - The figures of [0.1.0](figures-0.1.0.md), [0.2.0](figures-0.2.0.md), [0.4.0](figures-0.4.0.md) and [0.6.0](figures-0.6.0.md), also [on separate machines](figures-on-machines-0.6.0.md)
 - [Bottlenecks, in the order that they were found](bottlenecks.md)
 - [Where the time goes on many machines](where-the-time-goes.md), and [where the cores go on one](where-the-cores-go.md)
+- [What the fixes of 0.7.0 cost the main job](what-the-fixes-of-0.7.0-cost.md)
 - [What broke first at each size](scale.md)
 - [What an hour shows that three minutes do not](soak.md)
 - [Format versions](format-versions.md)
