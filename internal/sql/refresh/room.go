@@ -56,7 +56,7 @@ func (c *claim) enter(ctx context.Context) error {
 
 // cover reports whether the refresh has room for so many bytes more.
 func (c *claim) cover(bytes int64) bool {
-	for c.needed += bytes; c.beyondFree() > c.held; {
+	for c.needed += bytes; c.due() > c.held; {
 		step := min(stepBytes, c.room.size-c.held)
 		if !c.room.TryAcquire(step) {
 			return false
@@ -66,7 +66,13 @@ func (c *claim) cover(bytes int64) bool {
 	return true
 }
 
-func (c *claim) beyondFree() int64 { return min(max(c.needed-c.room.size/freeParts, 0), c.room.size) }
+// due returns how much of the room the refresh must hold.
+func (c *claim) due() int64 {
+	if c.needed <= c.room.size/freeParts {
+		return 0
+	}
+	return min(c.needed, c.room.size)
+}
 
 func (c *claim) hasAll() bool { return c.held == c.room.size }
 
@@ -83,7 +89,7 @@ func (c *claim) leave(err error) {
 		c.room.Release(c.held)
 	}
 	const slack = 8
-	if c.wanted = min(c.beyondFree()+c.beyondFree()/slack, c.room.size); errors.Is(err, errCrowded) || memory.IsShortage(err) {
+	if c.wanted = min(c.due()+c.due()/slack, c.room.size); errors.Is(err, errCrowded) || memory.IsShortage(err) {
 		c.wanted = c.room.size
 	}
 }

@@ -10,7 +10,7 @@ func TestOnlyAViewThatIsLargeForItsNodeWaitsForAnother(t *testing.T) {
 	const size = 100 << 20
 	shared := room{Weighted: semaphore.NewWeighted(size), size: size}
 	large, modest, other := claim{room: shared}, claim{room: shared}, claim{room: shared}
-	if !large.cover(2*size) || !large.hasAll() {
+	if !large.cover(size) || !large.hasAll() {
 		t.Fatalf("a large refresh by itself holds %d bytes", large.held)
 	}
 	if !modest.cover(size / 10) {
