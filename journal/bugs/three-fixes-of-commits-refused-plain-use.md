@@ -11,3 +11,5 @@
 **Wrong guess.** With six gateways the second passed, because a window merges only the writes that come due together.
 
 **Cost.** A window that holds both kinds of write sends two commands for them. Views above 1.25% of a node's memory still wait for one another.
+
+**The harness.** The load `changes` did not know that a view's feed now gives `55000`, so a run with lost majorities failed with 11 `undocumented` replies. It now takes that code only of a view, and only during a fault or within 2 s of one (`TestOnlyAFaultMayLeaveAViewStale`).

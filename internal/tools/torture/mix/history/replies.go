@@ -44,7 +44,7 @@ var (
 	Ordinary = []string{"", "40001", "57P01", "57P03", "timeout", "other", "400"}
 	Expected = map[string][]string{"claim": {"23505"}, "free code": {"23505"}, "ruled write": {"23503", "23505"}, "ruled transaction": {"23503", "23505"},
 		"ddl": {"42P01"}, "catalog read": {"42P01", "0A000"},
-		"access post": {"401"}, Script + "message": {"22012"}, Long + "hold": {"72000"}, "changes": {"72000"},
+		"access post": {"401"}, Script + "message": {"22012"}, Long + "hold": {"72000"}, "changes": {"72000", "55000"},
 		Long + "roll-up step": {"55000", "42P01"}, "rename": {"42P01", "42P07"}, "old name": {"42P01"}, "renamed insert": {"23000", "42P01"},
 		"copy read": {"42P01"}, "hasty write": {"57014"}, "unheld": {"0A000"}}
 )

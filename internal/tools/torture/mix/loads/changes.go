@@ -17,8 +17,8 @@ import (
 // A replay follows one feed from node to node. Each call also reads the feed's table, which it does at the same snapshot.
 type replay struct {
 	// table has the columns device, id and n, unless it is of readings. plant is empty unless only one is followed.
-	table, plant string
-	ofReadings   bool
+	table, plant       string
+	ofReadings, ofView bool
 	// balanced says that each commit leaves the sum of n at 0.
 	balanced bool
 
@@ -28,6 +28,18 @@ type replay struct {
 	askedAt history.Instant
 	rows    map[string]int
 	sum     float64
+	// staleAt has the starts of the calls that were told that a view is failing or far behind.
+	staleAt []history.Instant
+}
+
+// judgeStale lets only a view be stale, and only during a fault or just after one.
+func (p *replay) judgeStale(h *history.History) {
+	const catchUp = 2 * time.Second
+	for _, at := range p.staleAt {
+		if !p.ofView || h.Quiet(at-catchUp, at) {
+			h.Violate("view", "the feed of %s gave 55000 at %v", p.table, at)
+		}
+	}
 }
 
 // commitOf returns the part of a position that the rows of one commit share.
@@ -61,6 +73,8 @@ func (p *replay) next(ctx context.Context, r *traffic.Run, n *traffic.Node, wait
 		p.position, p.rows, p.sum = "", nil, 0
 	} else if history.Code(err) == "72000" {
 		r.Violate("feed-ended", "%s after %s, on node %d: %v", p.table, after, n.ID, err)
+	} else if history.Code(err) == "55000" {
+		p.staleAt = append(p.staleAt, began)
 	} else if err == nil {
 		r.Count("changes replayed")
 		p.askedAt = began
@@ -146,7 +160,7 @@ func newChanges(r *traffic.Run) *traffic.Work {
 	plant, _, _ := r.Fleet.Key(0)
 	replays := []*replay{
 		{table: "@followed", balanced: true}, {table: "@followed", balanced: true}, {table: "@followed", plant: plant}, {table: "@followed_small", balanced: true},
-		{table: "@followed_view", balanced: true}, {table: "@followed_lines", balanced: true},
+		{table: "@followed_view", ofView: true, balanced: true}, {table: "@followed_lines", ofView: true, balanced: true},
 		{table: "@followed_readings", ofReadings: true}, {table: "@followed_readings", ofReadings: true, plant: plant},
 	}
 	write := func(ctx context.Context, w *traffic.Writer) {
@@ -182,6 +196,12 @@ func newChanges(r *traffic.Run) *traffic.Work {
 				}
 			}
 			return awaitViews(ctx, r, n, viewPause)
+		},
+		Finish: func(context.Context) error {
+			for _, p := range replays {
+				p.judgeStale(&r.History)
+			}
+			return nil
 		},
 		Needs: []string{"followed write", "followed readings", "changes replayed"},
 	}

@@ -2,6 +2,7 @@ package loads
 
 import (
 	"testing"
+	"time"
 
 	"shoal/internal/tools/torture/mix/history"
 	"shoal/internal/tools/torture/mix/mixtest"
@@ -57,5 +58,24 @@ func TestAViewThatNeverCatchesUpIsCaught(t *testing.T) {
 			t.Fatal(err)
 		}
 		mixtest.Expect(&s.History, t, behind, want)
+	}
+}
+
+func TestOnlyAFaultMayLeaveAViewStale(t *testing.T) {
+	outage := &history.Fault{Kind: "majority", Start: 10 * time.Second, End: 20 * time.Second}
+	for name, c := range map[string]struct {
+		ofView bool
+		at     history.Instant
+		want   string
+	}{
+		"during it":  {true, 18 * time.Second, ""},
+		"just after": {true, 21 * time.Second, ""},
+		"long after": {true, 30 * time.Second, "view"},
+		"before it":  {true, 5 * time.Second, "view"},
+		"a table":    {false, 18 * time.Second, "view"},
+	} {
+		h := &history.History{Faults: []*history.Fault{outage}}
+		(&replay{ofView: c.ofView, staleAt: []history.Instant{c.at}}).judgeStale(h)
+		mixtest.Expect(h, t, name, c.want)
 	}
 }
