@@ -179,3 +179,13 @@ func TestAFollowerTakesOneBackupForANewClusterVersion(t *testing.T) {
 		t.Error("it takes none, or answers each backup of the release before with another")
 	}
 }
+
+// This is a known issue, so the test is expected to fail. A cluster may have been put back whenever a connection is new.
+func TestAClusterWithNoMarksIsInDoubtHoweverSoonItReturns(t *testing.T) {
+	var w watch
+	began := time.Unix(1000, 0)
+	if w.note(map[string]any{}, began) == nil && w.note(map[string]any{}, began.Add(3*time.Second)) == nil {
+		t.Skip("expected to fail: the follower goes on")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}

@@ -1,0 +1,41 @@
+package importer_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+)
+
+// These are known issues, so the test is expected to fail. Each file should be refused, or have a row left out.
+func TestAFileWhoseMeaningIsInDoubtIsNotTakenWhole(t *testing.T) {
+	t.Parallel()
+	check := checker(t)
+	fileOf := func(header string, cells ...string) string {
+		for i, each := range cells {
+			header += fmt.Sprintf("\n%d,%s", 1_710_324_000+i, each)
+		}
+		return header
+	}
+	var alike []string
+	for draw := rand.New(rand.NewPCG(1, 2)); len(alike) < 300; {
+		alike = append(alike, fmt.Sprintf("%d,%.2f", 1+draw.IntN(3), 21+draw.Float64()))
+	}
+	for name, file := range map[string]string{
+		"tags of one level":     fileOf("time,k,v", alike...) + "\n",
+		"a status of 1 and 0":   fileOf("time,v,Validity", "21.5,1", "21.6,1", "0,0", "21.7,1") + "\n",
+		"fractions of a second": fileOf("time,Bruchteil,v", "0.25,21.5", "0.75,21.6", "0.5,21.7") + "\n",
+		"a cut like the others": fileOf("time,v", "21.57", "22", "21.5", "21.25", "21.3"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			switch report, err := check(file); {
+			case report.Malformed > 0 || strings.Contains(fmt.Sprint(err), " --"):
+				t.Errorf("this now passes: make it a plain test, and remove the known issue (%v)", err)
+			case err != nil:
+				t.Skipf("cannot tell: %v", err)
+			default:
+				t.Skip("expected to fail: all its cells are taken for readings")
+			}
+		})
+	}
+}

@@ -1,0 +1,62 @@
+package mqtt
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+)
+
+// This is a known issue, so the test is expected to fail. Each try of a post has a fresh deadline, whoever has the session by then.
+func TestASessionsFormerHolderBringsNoReadingBack(t *testing.T) {
+	r := newRig(t, "line", "#")
+	r.config.ClientID = "shared"
+	direct := r.config
+	var isOpen, hasRefused atomic.Bool
+	gate, _ := r.proxy(func(w http.ResponseWriter, request *http.Request) bool {
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		if isOpen.Load() || !bytes.Contains(body, []byte("a=9999")) {
+			return false
+		}
+		hasRefused.Store(true)
+		w.Header().Set("Retry-After", "1")
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return true
+	}, nil)
+	r.config.Cluster.URLs = []string{gate}
+	gateway := r.mustStart()
+	stopFormer := r.stop
+	t.Cleanup(func() { _, _ = stopFormer() })
+	gateway.Send("p/l/d", "readings,plant=p,line=l,device=d a=9999 1710324000000000000")
+	r.cluster.Eventually(func(context.Context) error {
+		if !hasRefused.Load() {
+			return errors.New("nothing was posted")
+		}
+		return nil
+	})
+
+	direct.StateDir = t.TempDir()
+	r.config = direct
+	r.mustStart()
+	r.await("SELECT count(*)::text FROM readings", "1")
+	_, _ = r.stop()
+	r.cluster.Await(0, "", "DELETE FROM readings")
+
+	// The former holder takes this only once it is done with the first.
+	isOpen.Store(true)
+	gateway.Send("p/l/d", "readings,plant=p,line=l,device=d b=1 1710324001000000000")
+	r.await("SELECT count(*)::text FROM readings WHERE sensor = 'b'", "1")
+	var back string
+	r.cluster.Eventually(func(ctx context.Context) (err error) {
+		back, err = r.query(ctx, "SELECT count(*)::text FROM readings WHERE sensor = 'a'")
+		return err
+	})
+	if back == "1" {
+		t.Skip("expected to fail: the deleted reading is back")
+	}
+	t.Error(nowPasses)
+}
