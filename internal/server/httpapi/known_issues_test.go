@@ -15,9 +15,9 @@ import (
 
 // Each test of this file shows a known issue, and is expected to fail.
 
-// expectWrongSeven takes some steps on a new cluster, after which the table readings should not have the value 7.
+// savesSeven takes some steps on a new cluster, and reports whether the table readings then has the value 7.
 // A step is a statement, or a post in which @ stands for the tags of a device. Each is repeated until it has an outcome.
-func expectWrongSeven(t *testing.T, symptom string, steps []string, adjust ...func(*node.Config)) {
+func savesSeven(t *testing.T, steps []string, adjust ...func(*node.Config)) (isSaved bool) {
 	t.Helper()
 	t.Parallel()
 	cluster := nodetest.Start(t, 1, adjust...)
@@ -35,7 +35,6 @@ func expectWrongSeven(t *testing.T, symptom string, steps []string, adjust ...fu
 			return nil
 		})
 	}
-	var isSaved bool
 	cluster.Eventually(func(ctx context.Context) error {
 		connection, err := pgx.Connect(ctx, cluster.SQLURL(0))
 		if err != nil {
@@ -44,33 +43,57 @@ func expectWrongSeven(t *testing.T, symptom string, steps []string, adjust ...fu
 		defer connection.Close(ctx)
 		return connection.QueryRow(ctx, "SELECT count(*) > 0 FROM readings WHERE value = 7").Scan(&isSaved)
 	})
-	if isSaved {
+	return isSaved
+}
+
+// expectToFail skips a test while its bug shows, and fails it once the bug has gone.
+func expectToFail(t *testing.T, shows bool, symptom string) {
+	t.Helper()
+	if shows {
 		t.Skip("expected to fail: " + symptom)
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
 
 func TestAPostWithNoDeadlineBringsNoTruncatedReadingBack(t *testing.T) {
-	expectWrongSeven(t, "the reading is back", []string{"@ n=7 1", "TRUNCATE readings", "@ n=7 1"})
+	isSaved := savesSeven(t, []string{"@ n=7 1", "TRUNCATE readings", "@ n=7 1"})
+	expectToFail(t, isSaved, "the reading is back")
 }
 
 func TestAPostWithNoDeadlineBringsNoDeletedReadingBackBeforeFinalizing(t *testing.T) {
-	expectWrongSeven(t, "the reading is back", []string{"@ n=7 1", "DELETE FROM readings WHERE device = 'd'", "@ n=7 1"}, nodetest.Unfinalized)
+	isSaved := savesSeven(t, []string{"@ n=7 1", "DELETE FROM readings WHERE device = 'd'", "@ n=7 1"}, nodetest.Unfinalized)
+	expectToFail(t, isSaved, "the reading is back")
 }
 
 func TestADeviceOfOPCDAThatIsBrokenFromItsFirstPostSavesNoValue(t *testing.T) {
-	expectWrongSeven(t, "its 0 is taken for OPC UA's", []string{"@,quality=0 n=7 1", "@,quality=192 n=80 2"})
+	isSaved := savesSeven(t, []string{"@,quality=0 n=7 1", "@,quality=192 n=80 2"})
+	expectToFail(t, isSaved, "its 0 is taken for OPC UA's")
 }
 
 func TestAPostedValueWithAStatusThatNoRuleKnowsIsSetAside(t *testing.T) {
-	expectWrongSeven(t, "it is saved", []string{"@,quality=Good n=80 1", "@,quality=Ungültig n=7 2"})
+	isSaved := savesSeven(t, []string{"@,quality=Good n=80 1", "@,quality=Ungültig n=7 2"})
+	expectToFail(t, isSaved, "it is saved")
 }
 
 func TestAnInsertSavesNoValueBesideAnotherLinesStatus(t *testing.T) {
 	const insert = "INSERT INTO readings VALUES ('p', 'l', 'd', 'n', to_timestamp(1), 7) ON CONFLICT DO NOTHING"
-	expectWrongSeven(t, "it shows as Bad", []string{"@,quality=Bad n=-1 1", insert})
+	isSaved := savesSeven(t, []string{"@,quality=Bad n=-1 1", insert})
+	expectToFail(t, isSaved, "it shows as Bad")
 }
 
 func TestAValueIsNotSavedBesideAnotherLinesStatusBeforeFinalizing(t *testing.T) {
-	expectWrongSeven(t, "it shows as Bad", []string{"@,quality=Bad n=-1 1", "@ n=7 1"}, nodetest.Unfinalized)
+	isSaved := savesSeven(t, []string{"@,quality=Bad n=-1 1", "@ n=7 1"}, nodetest.Unfinalized)
+	expectToFail(t, isSaved, "it shows as Bad")
+}
+
+func TestAValueThatIsOlderThanABadLineIsNotSavedWithoutItsStatus(t *testing.T) {
+	isSaved := savesSeven(t, []string{"@,quality=Bad n=-1 5", "@,quality=Uncertain n=7 1"})
+	expectToFail(t, isSaved, "only its status is late")
+}
+
+func TestHistoryCanBeLoadedAgainOnceTheRetentionIsReset(t *testing.T) {
+	isSaved := savesSeven(t, []string{
+		"ALTER TABLE readings SET (retention = '30 days')", "SELECT shoal.free_expired('readings')", "ALTER TABLE readings RESET (retention)", "@ n=7 1710324000",
+	})
+	expectToFail(t, !isSaved, "it is rejected as expired")
 }
