@@ -43,7 +43,7 @@ func TestALongPostToAFullNodeSavesNoValueWithoutItsStatus(t *testing.T) {
 	}
 	// A slow node may give up one try before it has saved any value.
 	for range 2 {
-		if isSaved(await(texts.String, func(got postReply) bool { return got.Refused > 0 || isSaved(got) })) {
+		if isSaved(await(texts.String, func(got postReply) bool { return got.Refused+got.Rejected > 0 || isSaved(got) })) {
 			t.Skip("cannot tell: the node had room again")
 		}
 	}

@@ -8,10 +8,13 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+
+	"shoal/internal/tests/tier"
 )
 
 // This is a known issue, so the test is expected to fail. Each try of a post has a fresh deadline, whoever has the session by then.
 func TestASessionsFormerHolderBringsNoReadingBack(t *testing.T) {
+	tier.Long(t)
 	r := newRig(t, "line", "#")
 	r.config.ClientID = "shared"
 	direct := r.config
@@ -23,7 +26,6 @@ func TestASessionsFormerHolderBringsNoReadingBack(t *testing.T) {
 			return false
 		}
 		hasRefused.Store(true)
-		w.Header().Set("Retry-After", "1")
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return true
 	}, nil)
