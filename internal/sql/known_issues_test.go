@@ -125,3 +125,13 @@ func TestATableCannotTakeTheNameOfASequence(t *testing.T) {
 	_, err := s.Run("CREATE TABLE orders_id_seq (n int)")
 	expectToFail(t, err == nil, "both have it")
 }
+
+func TestAFunctionAndAConditionThroughAGrantedViewReadSummaries(t *testing.T) {
+	const query = "EXPLAIN SELECT time_bucket('1 hour', ts), avg(value) FROM named WHERE name = 'press' GROUP BY 1"
+	_, admin, contractor := withContractor(t, `CREATE TABLE names (device text PRIMARY KEY, name text);
+		CREATE VIEW named AS SELECT * FROM readings JOIN names USING (device); GRANT SELECT ON named TO contractor`)
+	if plan := admin.Must(query).String(); !strings.Contains(plan, "Summarize") {
+		t.Fatalf("the admin's plan is\n%s", plan)
+	}
+	expectToFail(t, !strings.Contains(contractor.Must(query).String(), "Summarize"), "it reads single readings")
+}
