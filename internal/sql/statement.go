@@ -32,7 +32,7 @@ type statement struct {
 	dependencies *dependencies
 	// reads has the relations that any of its queries names.
 	reads []string
-	// showsDefinitions is set if one reads pg_catalog or information_schema.
+	// showsDefinitions is set if one has bind.Statement.ShowsDefinitions.
 	showsDefinitions bool
 	// unfilled names a view among those, or under them, that has not been refreshed yet.
 	unfilled string

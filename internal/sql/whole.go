@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/commit"
 	"shoal/internal/values/catalog"
 )
@@ -28,12 +29,16 @@ func (x *execution) plan(p *Prepared) error {
 
 // makeWhole replaces the statement's snapshot, if that has only a part of a commit.
 func (x *execution) makeWhole(concerns commit.Concern) error {
-	s := x.session
-	whole, err := s.engine.committer.Whole(x.ctx, x.snapshot, s.transaction.Pending.Holder(), concerns)
+	whole, err := x.whole(x.snapshot, concerns)
 	if err == nil && whole.Catalog != x.snapshot.Catalog {
-		x.snapshot, s.recent = whole, sharedSnapshot{}
+		x.snapshot, x.session.recent = whole, sharedSnapshot{}
 	}
 	return err
+}
+
+// whole returns a snapshot, or else a later one, that has all or nothing of each commit that concerns the statement.
+func (x *execution) whole(snapshot backend.Snapshot, concerns commit.Concern) (backend.Snapshot, error) {
+	return x.session.engine.committer.Whole(x.ctx, snapshot, x.session.transaction.Pending.Holder(), concerns)
 }
 
 func (s *statement) concerns(c *catalog.Catalog) commit.Concern {

@@ -49,6 +49,7 @@ func TestAMigrationIsSeenWholeOrNotAtAllAtEveryStepOfItsCommit(t *testing.T) {
 		{"ALTER TABLE jobs ADD cost int DEFAULT 0; UPDATE jobs SET cost = 80" + move, "SELECT * FROM jobs ORDER BY id", "1|1\n2|2", "2|2|80"},
 		{"ALTER TABLE jobs ADD cost int DEFAULT 0; UPDATE jobs SET cost = 80" + move, "SELECT count(*), " + columns + " FROM done", "0|2", "1|3"},
 		{"CREATE TABLE fresh AS SELECT 1 AS n" + move, "SELECT count(*), " + columns + " FROM done", "0|2", "1|3"},
+		{"CREATE TABLE fresh AS SELECT 1 AS n" + move, "SELECT count(*), (to_regclass('fresh') IS NOT NULL)::int FROM done", "0|0", "1|1"},
 	} {
 		for died, writes := true, 1; died; writes++ {
 			onFakeClock(t, func(t *testing.T) {

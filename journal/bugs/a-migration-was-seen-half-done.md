@@ -23,3 +23,15 @@ The receipts first lay among the sequences' counters and the verdicts, whose key
 **Tests.** `TestAMigrationIsSeenWholeOrNotAtAllAtEveryStepOfItsCommit`, `TestAMigrationIsSeenWholeAfterManyOthers`, `TestAMigrationWhoseNodeDiedCanBeRunAgain`.
 
 **Cost.** None unless a commit with rows and definitions is pending. The readers of its tables then make one more read, and cannot start on a guessed snapshot.
+
+## Readers that the first fix missed
+
+A model that tested the fix found two more (final-1, final-2).
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A feed's waiting reader was never told of the `UPDATE` in `BEGIN; ADD COLUMN; UPDATE; COMMIT` (17 of 30 migrations; none on 0.6.0), and a waiting call's joins saw half of a migration | A wait, and each page of a `COPY` that follows, moved to a later snapshot without making it whole. New columns are now hidden until the last step, so the update looked like no change | Both make the snapshot whole. A page that was read at a partial one is dropped, and its position kept | `TestAFeedTellsOfTheValuesThatAMigrationGivesItsNewColumn`, `TestTheJoinsOfAWaitingCallSeeAMigrationWhole`, `TestTheJoinsOfACopyThatFollowsSeeAMigrationWhole` |
+| At cluster version 7 any call could skip that update | There are no receipts yet | While a pending commit will show a hidden column, the feed keeps its position, and a call for the present rows gets `40001`. If that commit's node dies, this lasts until its lease has lapsed | The first of those |
+| `to_regclass` missed the table of a migration whose rows it saw | Only the catalog's views counted as showing definitions | So does each stable function that needs the session | `TestAMigrationIsSeenWholeOrNotAtAllAtEveryStepOfItsCommit` |
+
+Each costs a read of a receipt, and only while a commit of definitions is pending. Cursors keep their statement's snapshot, the refresher makes its own whole, and a backup reads in a transaction whose snapshot is whole.

@@ -63,7 +63,7 @@ type Statement struct {
 	Needs Needs
 	// SmallReads are what someone who is limited to plants needs grants for.
 	SmallReads []catalog.SmallRead
-	// ShowsDefinitions is set if it reads a table of pg_catalog or information_schema.
+	// ShowsDefinitions is set if it reads a table of pg_catalog or information_schema, or calls a function that may look a name up.
 	ShowsDefinitions bool
 	// ReadsTime is set if the result may depend on the present time.
 	ReadsTime bool

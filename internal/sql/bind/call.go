@@ -130,6 +130,7 @@ func (b *binder) intern(f *builtin.Function) *builtin.Function {
 	}
 	if f.NeedsSession {
 		b.require(catalog.AnyRole, NeedsCatalog)
+		b.statement.ShowsDefinitions = b.statement.ShowsDefinitions || f.Volatility == builtin.Stable
 	}
 	if f.Volatility != builtin.Immutable && (f.Result.Category() == types.DateTimeCategory || f.Result == types.Interval) {
 		b.statement.ReadsTime = true
