@@ -118,10 +118,12 @@ func addBuilding(c *catalog.Catalog, planned []rules.Demands) error {
 }
 
 // dropBuilding drops the indexes of a statement that has failed. If it cannot, they stay until they are dropped or made again.
-func (x *execution) dropBuilding(begun []rules.Demands) {
+func (x *execution) dropBuilding() {
+	begun := x.building
 	if begun == nil {
 		return
 	}
+	x.building = nil
 	x.session.abandonPending(backend.Forever)
 	_ = x.tidyCatalog(backend.Afresh(context.WithoutCancel(x.ctx)), func(c *catalog.Catalog) error {
 		for _, d := range begun {

@@ -21,13 +21,13 @@ import (
 // defineWithRows carries out a definition, and whatever that asks of stored rows.
 func (x *execution) defineWithRows(s *define.Statement, action audit.Action, text string) (err error) {
 	if x.alone() {
-		var begun []rules.Demands
 		defer func() {
+			// The statement may start again.
 			if err != nil {
-				x.dropBuilding(begun)
+				x.dropBuilding()
 			}
 		}()
-		if begun, err = x.buildAhead(s, action, text); err != nil {
+		if x.building, err = x.buildAhead(s, action, text); err != nil {
 			return err
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
+	"shoal/internal/sql/rules"
 	"shoal/internal/sql/sequence"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sql/system"
@@ -87,6 +88,8 @@ type execution struct {
 	mayFollow bool
 	// overlays is set for a long INSERT.
 	overlays *overlays
+	// building has the indexes that it may have stored ahead. They are unfinished until it commits.
+	building []rules.Demands
 	// saved is set once the statement has committed by itself.
 	saved bool
 
@@ -172,6 +175,9 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 	t.sink = x.sink
 	if x.last && (err == nil || errors.Is(err, ErrAbandoned)) {
 		err = cmp.Or(x.session.Sync(x.ctx), err)
+	}
+	if err != nil {
+		x.dropBuilding()
 	}
 	x.writes = x.writes || unsaved && !t.HasWork()
 	err = x.withCause(err)

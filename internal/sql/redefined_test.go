@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -244,6 +245,27 @@ func TestACanceledIndexIsGoneWheneverTheCancelComes(t *testing.T) {
 		}
 		_ = s.Session.Run(ctx, "CREATE UNIQUE INDEX i ON recipes (id, revision)", &sqltest.Sink{})
 		canceled = left <= 0
+		cancel()
+		expect(t, s, "SELECT count(*) FROM pg_index WHERE NOT indisvalid", "0")
+	}
+}
+
+func TestAnIndexThatIsCanceledBetweenTwoStepsIsGone(t *testing.T) {
+	for canceled, steps := true, 1; canceled; steps++ {
+		c := sqltest.New(t)
+		s := c.Session(t)
+		s.Must(recipesWithRows)
+		ctx, cancel := context.WithCancel(t.Context())
+		var taken atomic.Int64
+		c.BeforeWrite = func() error {
+			if taken.Add(1) != int64(steps) {
+				return nil
+			}
+			cancel()
+			return ctx.Err()
+		}
+		_ = s.Session.Run(ctx, "CREATE UNIQUE INDEX i ON recipes (id, revision)", &sqltest.Sink{})
+		canceled = ctx.Err() != nil
 		cancel()
 		expect(t, s, "SELECT count(*) FROM pg_index WHERE NOT indisvalid", "0")
 	}
