@@ -8,16 +8,29 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"shoal/internal/tests/tier"
 	"shoal/internal/tools/cli/clitest"
+	"shoal/internal/tools/kafka/kafkatest"
 )
 
 func TestNoRecordIsLostOrDoubledWhenAConsumerOrANodeIsKilled(t *testing.T) {
 	tier.Long(t)
-	const devices, step = 7, 7000
+	const devices = 7
+	for name, perMilli := range map[string]int{"bursts": 100, "one of a device in a millisecond": devices} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			consumeThroughFaults(t, devices, perMilli)
+		})
+	}
+}
+
+// consumeThroughFaults sends records with no times, of which perMilli share a timestamp.
+func consumeThroughFaults(t *testing.T, devices, perMilli int) {
+	const step = 7000
 	brokers, err := kfake.NewCluster(kfake.SeedTopics(4, "telemetry"))
 	check(t, err)
 	defer brokers.Close()
@@ -32,26 +45,16 @@ func TestNoRecordIsLostOrDoubledWhenAConsumerOrANodeIsKilled(t *testing.T) {
 		start(t, process)
 		return process
 	}
-	consumer, s, sent := consume(), c.connect(t, 2), 0
-	// The records have no times, and those of different devices share a timestamp.
+	consumer, s, sent, ledger := consume(), c.connect(t, 2), 0, kafkatest.NewLedger()
 	send := func() {
 		var records []*kgo.Record
 		for end := sent + step; sent < end; sent++ {
 			record := kgo.KeyStringRecord(fmt.Sprint("p/l/", sent%devices), fmt.Sprintf(`{"a": %d}`, sent/devices))
-			record.Timestamp = time.UnixMilli(1710324000000 + int64(sent/devices))
+			record.Timestamp = time.UnixMilli(1710324000000 + int64(sent/perMilli))
 			records = append(records, record)
 		}
 		check(t, producer.ProduceSync(t.Context(), records...).FirstErr())
-	}
-	// saved also checks the order: what is visible of a device has no hole.
-	saved := func() error {
-		got, err := s.run(`SELECT count(*), count(*) FILTER (WHERE value <> n - 1) FROM (SELECT value, row_number() OVER (PARTITION BY device ORDER BY ts) AS n FROM readings) t`)
-		if err == nil && !strings.HasSuffix(got, "|0") {
-			t.Fatalf("some readings are out of place: %s", got)
-		} else if err == nil && got != fmt.Sprint(sent, "|0") {
-			err = fmt.Errorf("of %d, %s are saved", sent, got)
-		}
-		return err
+		check(t, ledger.Add(records...))
 	}
 	signalNode := func(node int, signal syscall.Signal) { check(t, syscall.Kill(c.Nodes[node].PID, signal)) }
 	for _, fault := range []func(){
@@ -68,11 +71,30 @@ func TestNoRecordIsLostOrDoubledWhenAConsumerOrANodeIsKilled(t *testing.T) {
 		send()
 		fault()
 		send()
-		eventually(t, saved)
+		eventually(t, func() error { return accountedFor(t, s, ledger) })
 	}
 	got, err := s.run("SELECT (SELECT count(*) FROM rejected_readings), (SELECT count(*) FROM shoal.refused_lines)")
-	if got != "0|0" || err != nil {
+	if got != fmt.Sprint(ledger.Rejected(), "|0") || perMilli == devices && got != "0|0" || err != nil {
 		t.Errorf("%s were rejected and refused: %v", got, err)
 	}
+	t.Logf("of %d, %d are rejected", sent, ledger.Rejected())
 	check(t, stop(consumer))
+}
+
+// accountedFor also checks the order: what is visible of a device has no hole.
+func accountedFor(t *testing.T, s session, ledger *kafkatest.Ledger) error {
+	var tables [2][]string
+	for i, query := range []string{kafkatest.StoredQuery, kafkatest.RejectedQuery} {
+		rows, _ := s.Query(t.Context(), query)
+		var err error
+		if tables[i], err = pgx.CollectRows(rows, pgx.RowTo[string]); err != nil {
+			return err
+		}
+	}
+	missing, err := ledger.Check(tables[0], tables[1])
+	check(t, err)
+	if missing > 0 {
+		return fmt.Errorf("%d readings are missing", missing)
+	}
+	return nil
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"shoal/internal/tools/bridge"
+	"shoal/internal/tools/kafka/kafkatest"
 )
 
 func TestRecordsAreReadAsMessagesAre(t *testing.T) {
@@ -124,39 +125,57 @@ func (r *rig) commitLoss() *atomic.Bool {
 
 func TestRecordsWithNoTimeAreStoredOnceWhereverReadingResumes(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1, 1)
-	stop := r.start()
-	r.send(placed(0, 0, `{"a": 1}`), placed(0, 1, `{"a": 2}`))
-	r.awaitCommitted(2)
-	losesCommits := r.commitLoss()
-	losesCommits.Store(true)
-	r.send(placed(0, 2, `{"a": 3}`))
-	r.await(func() bool { return r.rows("SELECT count(*)::text FROM readings") == "3" })
-	if _, err := stop(); err != nil || r.committed() != 2 {
-		t.Fatal(err, r.committed())
+	for millisApart, want := range [][]string{
+		{"p/l/d a 0 1", "p/l/d a 1 2", "p/l/d a 2 3", "p/l/d a 3 4"},
+		{"p/l/d a 0 1", "p/l/d a 1001 2", "p/l/d a 2002 3", "p/l/d a 3003 4"},
+	} {
+		t.Run(fmt.Sprint(millisApart, " ms apart"), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1, 1)
+			stop := r.start()
+			r.send(placed(0, 0, `{"a": 1}`), placed(0, millisApart, `{"a": 2}`))
+			r.awaitCommitted(2)
+			losesCommits := r.commitLoss()
+			losesCommits.Store(true)
+			r.send(placed(0, 2*millisApart, `{"a": 3}`))
+			r.await(func() bool { return r.rows("SELECT count(*)::text FROM readings") == "3" })
+			if _, err := stop(); err != nil || r.committed() != 2 {
+				t.Fatal(err, r.committed())
+			}
+			losesCommits.Store(false)
+			r.send(placed(0, 3*millisApart, `{"a": 4}`))
+			r.start()
+			r.awaitCommitted(4)
+			r.expect(everything, want...)
+			r.expect("SELECT count(*)::text FROM rejected_readings", "0")
+		})
 	}
-	losesCommits.Store(false)
-	r.send(placed(0, 3, `{"a": 4}`))
-	r.start()
-	r.awaitCommitted(4)
-	r.expect(everything, "p/l/d a 0 1", "p/l/d a 1001 2", "p/l/d a 2002 3", "p/l/d a 3003 4")
-	r.expect("SELECT count(*)::text FROM rejected_readings", "0")
 }
 
 func TestMembersThatComeAndGoKeepEachPartitionsOrder(t *testing.T) {
 	t.Parallel()
+	for _, perMilli := range []int{1, 3} {
+		t.Run(fmt.Sprint(perMilli, " of a device in a millisecond"), func(t *testing.T) {
+			t.Parallel()
+			membersComeAndGo(t, perMilli)
+		})
+	}
+}
+
+func membersComeAndGo(t *testing.T, perMilli int) {
 	const devices, rounds = 20, 20
 	r := newRig(t, 1, 6)
-	producer, total := r.producer(), 0
+	producer, total, ledger := r.producer(), 0, kafkatest.NewLedger()
 	sendSome := func() {
 		for range rounds {
 			var records []*kgo.Record
 			for device := range devices {
 				each := record(fmt.Sprint("p/l/d", device), fmt.Sprintf(`{"n": %d}`, total/devices))
-				each.Timestamp = sent.Add(time.Duration(total/devices) * time.Millisecond)
+				each.Timestamp = sent.Add(time.Duration(total/devices/perMilli) * time.Millisecond)
 				records, total = append(records, each), total+1
 			}
 			r.must(producer.ProduceSync(t.Context(), records...).FirstErr())
+			r.must(ledger.Add(records...))
 		}
 	}
 	awaitMembers := func(count int) {
@@ -177,8 +196,10 @@ func TestMembersThatComeAndGoKeepEachPartitionsOrder(t *testing.T) {
 	}
 	sendSome()
 	r.awaitCommitted(int64(total))
-	r.expect("SELECT count(*) || ' ' || bool_and(value = n - 1) FROM (SELECT value, row_number() OVER (PARTITION BY device ORDER BY ts) n FROM readings) r", fmt.Sprint(total, " true"))
-	r.expect("SELECT count(*)::text FROM rejected_readings", "0")
+	r.expectLedger(ledger)
+	if perMilli == 1 {
+		r.expect("SELECT count(*)::text FROM rejected_readings", "0")
+	}
 }
 
 func TestOnlyCommittedTransactionsAreSaved(t *testing.T) {

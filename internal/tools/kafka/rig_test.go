@@ -16,6 +16,7 @@ import (
 
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tools/bridge"
+	"shoal/internal/tools/kafka/kafkatest"
 )
 
 const topic, group = "telemetry81", "plant"
@@ -103,10 +104,15 @@ func (r *rig) must(err error) {
 
 func (r *rig) rows(query string) string {
 	r.t.Helper()
+	return strings.Join(r.texts(query), "; ")
+}
+
+func (r *rig) texts(query string) []string {
+	r.t.Helper()
 	rows, _ := r.conn.Query(r.t.Context(), query)
 	texts, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	r.must(err)
-	return strings.Join(texts, "; ")
+	return texts
 }
 
 // everything lists the readings, with their microseconds after sent.
@@ -116,6 +122,13 @@ func (r *rig) expect(query string, want ...string) {
 	r.t.Helper()
 	if got := r.rows(query); got != strings.Join(want, "; ") {
 		r.t.Errorf("%s gave\n%s\nwant\n%s", query, got, strings.Join(want, "; "))
+	}
+}
+
+func (r *rig) expectLedger(ledger *kafkatest.Ledger) {
+	r.t.Helper()
+	if missing, err := ledger.Check(r.texts(kafkatest.StoredQuery), r.texts(kafkatest.RejectedQuery)); missing != 0 || err != nil {
+		r.t.Errorf("%d readings are missing: %v", missing, err)
 	}
 }
 

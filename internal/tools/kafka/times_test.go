@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"shoal/internal/tools/bridge"
+	"shoal/internal/tools/kafka/kafkatest"
 )
 
 // placed is a record of one device for a partition, some milliseconds after sent.
@@ -44,6 +45,74 @@ func TestReadingsOfOneMillisecondKeepTheirOrderOrAreSetAside(t *testing.T) {
 			r.expect("SELECT sensor || ' ' || count(*) || ' ' || last(value, ts) FROM readings GROUP BY sensor ORDER BY 1", "a 1 999", "before 998 997", "early 1 998", "late 1 1001")
 			r.expect("SELECT reason || ' ' || value FROM rejected_readings ORDER BY ts", "doubtful time 1000", "doubtful time 1002")
 		})
+	}
+}
+
+func TestABurstIsAccountedForOnceWhereverReadingResumes(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	var records []*kgo.Record
+	for i := range 1010 {
+		records = append(records, placed(0, i/7, fmt.Sprintf(`{"a": %d}`, i)))
+	}
+	// The digits start again in the midst of this millisecond.
+	for _, each := range records[994:1004] {
+		each.Timestamp = records[994].Timestamp
+	}
+	r.sendPlaced(records...)
+	ledger := kafkatest.NewLedger()
+	r.must(ledger.Add(records...))
+	for _, offset := range []int64{0, 999, 1000, 1002} {
+		r.commit(offset)
+		stop := r.start()
+		r.awaitCommitted(1010)
+		_, err := stop()
+		r.must(err)
+		r.expectLedger(ledger)
+		r.expect("SELECT value::text FROM rejected_readings ORDER BY ts", "1000", "1001", "1002", "1003")
+	}
+	r.expect("SELECT count(*)::text FROM shoal.refused_lines", "0")
+}
+
+func TestEqualRecordsThatGetOneTimeAreEachAccountedForOnce(t *testing.T) {
+	t.Parallel()
+	for format, spellings := range map[string][2]string{
+		"json": {`{"m.a": 1, "b": 2}`, `{"sensor": "m", "value": {"a": 1}}`},
+		"line": {"readings m.a=1,b=2", "readings,sensor=m.a value=1"},
+	} {
+		for _, late := range []string{"reject", "store"} {
+			t.Run(format+", "+late, func(t *testing.T) {
+				t.Parallel()
+				r := newRig(t, 1, 2)
+				_, err := r.conn.Exec(t.Context(), fmt.Sprintf("ALTER TABLE readings SET (late_readings = '%s')", late))
+				r.must(err)
+				r.config.Format = format
+				losesCommits := r.commitLoss()
+				stop := r.start()
+				// The first of these takes the other partition's first microsecond.
+				var records []*kgo.Record
+				for range 257 {
+					records = append(records, placed(0, 0, spellings[0]))
+				}
+				r.sendPlaced(records...)
+				r.awaitCommitted(257)
+
+				// It is read by two members.
+				losesCommits.Store(true)
+				r.sendPlaced(placed(1, 0, spellings[1]), placed(1, 1, spellings[1]))
+				r.await(func() bool { return r.rows("SELECT count(*)::text FROM readings WHERE sensor = 'm.a'") == "258" })
+				if _, err := stop(); err != nil || r.committed() != 257 {
+					t.Fatal(err, r.committed())
+				}
+				losesCommits.Store(false)
+				r.start()
+				r.awaitCommitted(259)
+				r.expect("SELECT sensor || ' ' || count(*) FROM readings GROUP BY sensor ORDER BY 1", "b 257", "m.a 258")
+				r.expect("SELECT sensor || ' ' || count(DISTINCT value) FROM text_readings GROUP BY sensor ORDER BY 1", "b.kafka_record 257", "m.a.kafka_record 258")
+				r.expect("SELECT concat_ws(' ', (date_part('epoch', ts - '2024-03-13 10:00Z') * 1e6)::int8, sensor, reason, value) FROM rejected_text_readings",
+					"0 m.a.kafka_record conflict "+topic+"/1/0")
+			})
+		}
 	}
 }
 
@@ -156,6 +225,23 @@ func TestAMemberThatResumesWhereTheDigitsStartAgainSetsTheReadingAside(t *testin
 	}
 	if !l.out.IsSetAside(l.out.Entries()[0]) {
 		t.Skip("expected to fail: the later reading has the earlier time")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
+// This is a known issue, so the test is expected to fail. The readings are kept among the rejected ones.
+func TestABurstWithNoTimesIsStoredWhole(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	var records []*kgo.Record
+	for i := range 3000 {
+		records = append(records, placed(0, i/1500, `{"part": 1}`))
+	}
+	r.sendPlaced(append(records, placed(0, 4, `{"part": 1}`))...)
+	r.start()
+	r.awaitCommitted(3001)
+	if stored := r.rows("SELECT count(*)::text FROM readings"); stored != "3001" {
+		t.Skipf("expected to fail: %s of 3001 are stored", stored)
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
