@@ -2,6 +2,7 @@ package sql_test
 
 import (
 	"testing"
+	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/sqltest"
@@ -31,4 +32,46 @@ func TestALostSnapshotFailsOnlyThoseWhoHaveSeenItOrWrite(t *testing.T) {
 	losses = 1
 	_, err = s.Run("SELECT count(*) FROM t")
 	expectCode(t, err, sqlstate.SnapshotTooOld)
+}
+
+// lostTwice runs a query whose first two reads take some time, and find their snapshots lost.
+func lostTwice(c *sqltest.Cluster, s *sqltest.Session, query string, took time.Duration) error {
+	losses := 2
+	c.BeforeRead = func() error {
+		if losses--; losses < 0 {
+			return nil
+		}
+		time.Sleep(took)
+		return new(*backend.ErrSnapshotLost)
+	}
+	_, err := s.Run(query)
+	return err
+}
+
+var firstQueries = []string{"SELECT count(*) FROM equipment", "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM equipment"}
+
+func TestAQueryWithNoTimeLeftToStartAgainIsToldToRetry(t *testing.T) {
+	for _, query := range firstQueries {
+		onFakeClock(t, func(t *testing.T) {
+			c := sqltest.New(t)
+			expectCode(t, lostTwice(c, c.Session(t), query, 5*time.Second), sqlstate.Conflict)
+		})
+	}
+}
+
+func TestAQueryStartsAgainIfItsSnapshotIsLostToItsLookAtAMigration(t *testing.T) {
+	for _, query := range firstQueries {
+		onFakeClock(t, func(t *testing.T) {
+			c := sqltest.New(t)
+			script, reader, looked := c.Session(t), c.Session(t), false
+			script.Must("BEGIN; ALTER TABLE equipment ADD cost int; INSERT INTO equipment VALUES ('p', 'l', 'd')")
+			whenCommitting(c, func() {
+				looked = true
+				noError(t, lostTwice(c, reader, query, 0))
+			})
+			if script.Must("COMMIT"); !looked {
+				t.Error("the migration was never pending")
+			}
+		})
+	}
 }

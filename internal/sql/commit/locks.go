@@ -53,7 +53,9 @@ func await(ctx context.Context, patience time.Duration, work func(again bool) er
 		if !waits {
 			return err
 		}
-		if waited := time.Since(began); waited > restartsFor || waited > patience && !backend.IsSnapshotLost(held.Cause) {
+		if lost, spent := backend.IsSnapshotLost(held.Cause), time.Since(began); lost && spent > restartsFor {
+			return new(*backend.ErrRunAgain)
+		} else if !lost && spent > patience {
 			return held.Cause
 		}
 		if request.Waited.Load()-waited < int64(backend.HeldUpFrom) {

@@ -50,7 +50,25 @@ func Redefining(c *catalog.Catalog, own uint64, concerns Concern) (keys []uint64
 }
 
 // Whole returns a snapshot, or else a later one, that has all or nothing of each commit that concerns a reader.
+// Nobody has seen anything of the snapshot yet, so one that is lost is replaced too.
 func (e *Committer) Whole(ctx context.Context, snapshot backend.Snapshot, own uint64, concerns Concern) (backend.Snapshot, error) {
+	whole, err := e.pastCommits(ctx, snapshot, own, concerns)
+	if !backend.IsSnapshotLost(err) {
+		return whole, err
+	}
+	err = await(ctx, 0, func(bool) (err error) {
+		if whole, err = e.Reader.Snapshot(ctx); err == nil {
+			whole, err = e.pastCommits(ctx, whole, own, concerns)
+		}
+		if backend.IsSnapshotLost(err) {
+			return WaitError{Cause: err}
+		}
+		return err
+	})
+	return whole, err
+}
+
+func (e *Committer) pastCommits(ctx context.Context, snapshot backend.Snapshot, own uint64, concerns Concern) (backend.Snapshot, error) {
 	for _, key := range Redefining(snapshot.Catalog, own, concerns) {
 		committed, err := e.hasReceipt(ctx, snapshot, key)
 		if err == nil && !committed {
@@ -65,7 +83,7 @@ func (e *Committer) Whole(ctx context.Context, snapshot backend.Snapshot, own ui
 		if err != nil {
 			return backend.Snapshot{}, err
 		}
-		return e.Whole(ctx, snapshot, own, concerns)
+		return e.pastCommits(ctx, snapshot, own, concerns)
 	}
 	return snapshot, nil
 }
