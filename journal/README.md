@@ -188,6 +188,7 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 - [Comparing answers with PostgreSQL's](differential-test.md)
 - [A short tier of tests, and the race detector](test-tiers.md)
 - [Tests that pass on a busy machine](steady-tests.md)
+- [Repeating the tests of 0.7.0](steady-tests-0.7.0.md)
 - [One harness](one-harness.md)
 - [The seeded simulation](simulation.md)
 - [An independent check of the promises](independent-check.md), [that of 0.5.0](independent-check-0.5.0.md), and [one with power cuts, buckets and floods](independent-check-power-and-floods.md)
