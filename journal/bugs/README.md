@@ -58,6 +58,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Kubernetes took the last majority, or every pod from the Service](kubernetes-took-the-last-majority.md)
 - [Dropped tables were freed at one in five seconds](dropped-tables-were-freed-one-at-a-time.md)
 - [The search of 3,000 seeds filled whatever memory it had](the-search-of-seeds-filled-its-memory.md)
+- [A returned zone is ready while the meta range still needs another (open)](a-zone-was-ready-during-a-move.md)
 
 ## Backups and buckets
 
