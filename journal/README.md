@@ -207,3 +207,4 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 - [Trying the features where they meet](where-features-meet.md)
 - [Snapshots and definitions, as a client sees them](review-snapshots.md)
 - [Roll-ups, backups and the bucket, tried together](review-history.md)
+- [The check of the promises after the first fixes of 0.7.0](independent-check-0.7.0.md)
