@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/tools/bench/client"
 	"shoal/internal/tools/bench/fleet"
 	"shoal/internal/tools/bench/team"
 	"shoal/internal/tools/bench/workload"
@@ -36,7 +37,7 @@ func TestAClientThatJoinsAPoolAvoidsASilentNodeUntilItAnswers(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer guest.Team.Close()
-	guest.nodes = newNodes(guest.clock, 3, guest.Team)
+	guest.nodes = newNodes(guest.clock, make([]client.Place, 3), guest.Team)
 	if err := guest.agree(t.Context()); err != nil || hosting.Wait() != nil {
 		t.Fatal(err, hosting.Wait())
 	}

@@ -1,6 +1,9 @@
 package report
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // maxExamples bounds the wrong answers that are kept in full.
 const maxExamples = 10
@@ -14,11 +17,12 @@ type Recording struct {
 	OrderChanges Histogram
 	// CatchUps runs from the end of an outage until a gateway is up to date. One that never is has failed.
 	CatchUps Histogram
-	// GeneratorDelay runs from a query's due time until the generator queues
-	// it, and SendDelay until a connection is free to send it.
-	GeneratorDelay, SendDelay Histogram
-	GeneratorCPU              time.Duration
-	Resent                    int64
+	// SendDelay runs from a query's due time until it is first sent, or dropped.
+	SendDelay    Histogram
+	GeneratorCPU time.Duration
+	Resent       int64
+	// Clients holds each client's own figures, by number.
+	Clients []Client
 
 	Errors        map[string]Errors
 	WrongAnswers  int64
@@ -40,6 +44,11 @@ type KindRecording struct {
 type SecondRecording struct {
 	Queries, Writes            Histogram
 	Answers, Readings, Changes int64
+	// Delay runs from a query's due time until the generator queues it. Wait runs from
+	// then until it has a connection or is dropped, and has each repeat's wait too.
+	Delay, Wait Histogram
+	// Dropped queries never got a connection. They are among the failed ones of Queries.
+	Dropped int64
 }
 
 // Errors counts the errors of one class.
@@ -88,13 +97,17 @@ func (r *Recording) Merge(other *Recording) {
 		second.Answers += added.Answers
 		second.Readings += added.Readings
 		second.Changes += added.Changes
+		second.Delay.merge(&added.Delay)
+		second.Wait.merge(&added.Wait)
+		second.Dropped += added.Dropped
 	}
 	r.OrderChanges.merge(&other.OrderChanges)
 	r.CatchUps.merge(&other.CatchUps)
-	r.GeneratorDelay.merge(&other.GeneratorDelay)
 	r.SendDelay.merge(&other.SendDelay)
 	r.GeneratorCPU += other.GeneratorCPU
 	r.Resent += other.Resent
+	r.Clients = append(r.Clients, other.Clients...)
+	slices.SortFunc(r.Clients, func(a, b Client) int { return a.Number - b.Number })
 	for class, added := range other.Errors {
 		r.AddErrors(class, added)
 	}
@@ -112,5 +125,6 @@ func (r *Recording) Second(index int) Second {
 		Second: index, Queries: s.Answers, Readings: s.Readings,
 		P50: s.Queries.percentile(50), P99: s.Queries.percentile(99), Max: s.Queries.percentile(100),
 		WriteP99: s.Writes.percentile(99), WriteMax: s.Writes.percentile(100),
+		Queueing: s.queueing(),
 	}
 }

@@ -25,6 +25,7 @@ type Report struct {
 	CatchUps Latency `json:"catch_ups"`
 
 	Generator Generator `json:"generator"`
+	ByClient  []Client  `json:"by_client"`
 	Store     Store     `json:"store"`
 
 	// Errors counts failed attempts, also of requests that succeeded later.
@@ -79,14 +80,6 @@ type Window struct {
 	P99    Millis `json:"p99_ms"`
 }
 
-// Generator holds the benchmark's own figures.
-type Generator struct {
-	Cores     float64 `json:"cores"`
-	Delay     Latency `json:"delay"`
-	SendDelay Latency `json:"send_delay"`
-	Resent    int64   `json:"resent"`
-}
-
 // Store holds the figures of all nodes together. Unknown ones are 0.
 type Store struct {
 	// Cores and BusiestOverMean are means over the seconds; MemoryBytes is the peak.
@@ -115,6 +108,7 @@ type Second struct {
 	Max      Millis `json:"max_ms"`
 	WriteP99 Millis `json:"write_p99_ms"`
 	WriteMax Millis `json:"write_max_ms"`
+	Queueing
 	Usage
 }
 
@@ -147,10 +141,7 @@ func New(run Run, kindNames []string, recording *Recording, usage []Usage, store
 		Run: run, Store: store, OrderChanges: recording.OrderChanges.summary(), CatchUps: recording.CatchUps.summary(), Errors: recording.Errors,
 		WrongAnswers: recording.WrongAnswers, WrongExamples: recording.WrongExamples,
 		AuditedLines: recording.AuditedLines, AuditedReadings: recording.AuditedReadings,
-		Generator: Generator{
-			Cores: ratio(recording.GeneratorCPU.Seconds(), float64(run.Seconds)), Resent: recording.Resent,
-			Delay: recording.GeneratorDelay.summary(), SendDelay: recording.SendDelay.summary(),
-		},
+		Generator: recording.generator(run.Seconds), ByClient: recording.Clients,
 	}
 	r.Store.BytesPerReading = ratio(float64(store.DiskBytes), float64(r.AuditedReadings)*float64(store.Replicas))
 	r.addKinds(kindNames, recording.Kinds)

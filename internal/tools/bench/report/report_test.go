@@ -112,3 +112,22 @@ func TestAnEventOfANodeNamesNoRange(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestEachClientsQueueingOutlastsAMerge(t *testing.T) {
+	merged, other := steadyRecording(2), steadyRecording(2)
+	merged.Seconds[0].Delay.Add(20 * time.Millisecond)
+	other.Seconds[1].Wait.Add(3 * time.Second)
+	other.Seconds[1].Dropped++
+	merged.Sign(Client{Number: 2}, 2)
+	other.Sign(Client{Number: 1}, 2)
+	merged.Merge(other)
+	r := build(merged)
+	first, second := r.ByClient[0], r.ByClient[1]
+	if first.Dropped != 1 || first.Timeline[1].WaitP99 < 3000 || first.Delay.Count != 0 ||
+		second.Dropped != 0 || second.Timeline[0].DelayP99 < 20 || second.Wait.Count != 0 {
+		t.Errorf("clients: %+v", r.ByClient)
+	}
+	if r.Generator.Dropped != 1 || r.Timeline[0].DelayP99 < 20 || r.Timeline[1].WaitP99 < 3000 {
+		t.Errorf("in all: %+v, by second: %+v", r.Generator, r.Timeline)
+	}
+}

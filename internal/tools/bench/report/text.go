@@ -31,7 +31,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(table, "order changes\t%s\t\t\t\n\n", r.OrderChanges.cells())
 	_ = table.Flush() // A strings.Builder takes everything.
 
-	for _, line := range slices.Concat(r.loadLines(), r.storeLines(), r.checkLines()) {
+	for _, line := range slices.Concat(r.loadLines(), r.generatorLines(), r.storeLines(), r.checkLines()) {
 		fmt.Fprintf(&text, "%-15s %s\n", line[0], line[1])
 	}
 	for _, step := range r.Steps {
@@ -59,7 +59,6 @@ func whole(value float64) string { return humanize.Comma(int64(math.Round(value)
 func size(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }
 
 func (r *Report) loadLines() [][2]string {
-	g := r.Generator
 	return [][2]string{
 		{"Worst 10 s", fmt.Sprintf("p99 %v ms, from second %d", r.Worst10s.P99, r.Worst10s.Second)},
 		{"Worst 1 s", fmt.Sprintf("p99 %v ms, in second %d", r.Worst1s.P99, r.Worst1s.Second)},
@@ -67,9 +66,26 @@ func (r *Report) loadLines() [][2]string {
 			whole(r.WantQueriesPerSecond), whole(r.ReadingsPerSecond), whole(r.WantReadingsPerSecond), whole(r.OrderChangesPerSecond))},
 		{"Preload", fmt.Sprintf("%s readings in %.1f s, %s a second", humanize.Comma(r.PreloadReadings), r.PreloadSeconds,
 			whole(ratio(float64(r.PreloadReadings), r.PreloadSeconds)))},
-		{"Generator", fmt.Sprintf("%.2f cores; own delay p50 %v, p99 %v, max %v ms; sent after p99 %v ms; %d queries resent",
-			g.Cores, g.Delay.P50, g.Delay.P99, g.Delay.Max, g.SendDelay.P99, g.Resent)},
 	}
+}
+
+func (r *Report) generatorLines() [][2]string {
+	lines := [][2]string{{"Generator", r.Generator.describe()}}
+	if r.Generator.Dropped > 0 {
+		lines = append(lines, [2]string{"Dropped", fmt.Sprintf("%s of the failed queries got no connection in half the timeout, and never reached the store",
+			humanize.Comma(r.Generator.Dropped))})
+	}
+	if len(r.ByClient) > 1 {
+		for _, c := range r.ByClient {
+			lines = append(lines, [2]string{fmt.Sprint("Client ", c.Number), fmt.Sprintf("%s: queries' p99 %v ms; %s", c.Host, c.Queries.P99, c.describe())})
+		}
+	}
+	return lines
+}
+
+func (g Generator) describe() string {
+	return fmt.Sprintf("%.2f cores; own delay p50 %v, p99 %v, max %v ms; wait for a connection p99 %v, max %v ms; %d queries resent, %d dropped",
+		g.Cores, g.Delay.P50, g.Delay.P99, g.Delay.Max, g.Wait.P99, g.Wait.Max, g.Resent, g.Dropped)
 }
 
 func (r *Report) storeLines() [][2]string {
@@ -117,12 +133,18 @@ func (r *Report) checkLines() [][2]string {
 		[2]string{"Wrong answers", humanize.Comma(r.WrongAnswers)})
 }
 
+// noticeableQueueing is the time in the generator from which a live display shows it.
+const noticeableQueueing Millis = 10
+
 // String gives the second as one line of a live display.
 func (s Second) String() string {
 	line := fmt.Sprintf("%4d s %8s queries/s %10s readings/s   p50 %5v  p99 %5v ms   write p99 %5v ms",
 		s.Second, humanize.Comma(s.Queries), humanize.Comma(s.Readings), s.P50, s.P99, s.WriteP99)
 	if s.MemoryBytes > 0 {
 		line += fmt.Sprintf("   %.1f cores  %d ranges", s.Cores, s.Ranges)
+	}
+	if s.DelayP99+s.WaitP99 >= noticeableQueueing {
+		line += fmt.Sprintf("   generator: delay p99 %v, wait p99 %v ms, %d dropped", s.DelayP99, s.WaitP99, s.Dropped)
 	}
 	return line
 }
