@@ -26,9 +26,9 @@ The fix also took the bursts out of three fault tests, which a second reader fou
 With 100 records a millisecond from seven devices, a paused node, a killed node and a killed member, about 350 of 56,000 were kept aside, and none was lost, doubled or swapped. `TestABurstIsAccountedForOnceWhereverReadingResumes` forces a replay from just where the digits start again.
 `TestEqualRecordsThatGetOneTimeAreEachAccountedForOnce` is back, for two partitions' conflict under a replay.
 
-## Open: storing a burst whole
+## Designs for storing a burst whole
 
-Of 5,000 records that five devices sent in a loop, 2,048 were kept as `doubtful time`. 0.6.0 stored them all. `TestABurstWithNoTimesIsStoredWhole` is expected to fail. Nothing below was built or measured.
+Of 5,000 records that five devices sent in a loop, 2,048 were kept as `doubtful time`. 0.6.0 stored them all. [A later fix](a-burst-from-kafka-was-set-aside.md) stores them. Nothing below was built or measured then.
 
 No formula of one record's timestamp and offset can do it. A burst can start at any offset, so the time would have to rise with every offset, and yet stay near the timestamp. The time must therefore depend on earlier records, and what a replay needs of those must be stored with the readings.
 

@@ -74,24 +74,20 @@ func consumeThroughFaults(t *testing.T, devices, perMilli int) {
 		eventually(t, func() error { return accountedFor(t, s, ledger) })
 	}
 	got, err := s.run("SELECT (SELECT count(*) FROM rejected_readings), (SELECT count(*) FROM shoal.refused_lines)")
-	if got != fmt.Sprint(ledger.Rejected(), "|0") || perMilli == devices && got != "0|0" || err != nil {
+	if got != "0|0" || err != nil {
 		t.Errorf("%s were rejected and refused: %v", got, err)
 	}
-	t.Logf("of %d, %d are rejected", sent, ledger.Rejected())
 	check(t, stop(consumer))
 }
 
 // accountedFor also checks the order: what is visible of a device has no hole.
 func accountedFor(t *testing.T, s session, ledger *kafkatest.Ledger) error {
-	var tables [2][]string
-	for i, query := range []string{kafkatest.StoredQuery, kafkatest.RejectedQuery} {
-		rows, _ := s.Query(t.Context(), query)
-		var err error
-		if tables[i], err = pgx.CollectRows(rows, pgx.RowTo[string]); err != nil {
-			return err
-		}
+	rows, _ := s.Query(t.Context(), kafkatest.StoredQuery)
+	stored, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return err
 	}
-	missing, err := ledger.Check(tables[0], tables[1])
+	missing, err := ledger.Check(stored)
 	check(t, err)
 	if missing > 0 {
 		return fmt.Errorf("%d readings are missing", missing)

@@ -166,6 +166,13 @@ func (b *Batch) TimeOf(entries Span) int64 {
 	return nanos
 }
 
+// SetTime replaces an entry's by one with as many digits.
+func (b *Batch) SetTime(entry Span, nanos int64) {
+	text := b.Text(entry)
+	digits := text[bytes.LastIndexByte(text, ' ')+1 : len(text)-1]
+	strconv.AppendInt(digits[:0:len(digits)], nanos, 10)
+}
+
 // KeepOnly takes back the entries from some offset on, but for those of one time.
 func (b *Batch) KeepOnly(from int, nanos int64) {
 	for _, entry := range b.EntriesOf(Span{from, len(b.Lines)}) {

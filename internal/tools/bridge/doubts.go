@@ -39,9 +39,24 @@ func MarkDoubtfulName(lines []byte) []byte { return doubtfulName.appendMark(line
 // IsSetAside reports whether an entry has a mark.
 func (b *Batch) IsSetAside(entry Span) bool { return reasonOf(b.Text(entry)) != notInDoubt }
 
-// DoubtTime marks an entry that has none, and is in no delivery yet.
-func (b *Batch) DoubtTime(entry Span) {
-	b.Lines = slices.Insert(b.Lines, entry.From, doubtfulTime.appendMark(nil)...)
+// DoubtTimes marks some entries that have none, and are in order.
+func (b *Batch) DoubtTimes(entries []Span) {
+	if len(entries) == 0 {
+		return
+	}
+	var marked []byte
+	from := 0
+	for _, entry := range entries {
+		marked, from = doubtfulTime.appendMark(append(marked, b.Lines[from:entry.From]...)), entry.From
+	}
+	b.Lines = append(marked, b.Lines[from:]...)
+	moved := func(at int) int {
+		before, _ := slices.BinarySearchFunc(entries, Span{From: at}, compareSpans)
+		return at + before*int(doubtfulTime)
+	}
+	for i, d := range b.Deliveries {
+		b.Deliveries[i].Span = Span{moved(d.From), moved(d.To)}
+	}
 }
 
 // path is where lines with the mark are posted. A node that is yet to be upgraded may know only the reason "repeat".

@@ -56,11 +56,11 @@ func (f *JSONFormat) addFields(s *scope, text string, fields []member) {
 	if d != nil {
 		reason, f.doubts[d.reason] = d.reason, cmp.Or(f.doubts[d.reason], d)
 	}
-	fields = keepOnly(fields, func(each *member) bool { return f.checkField(s, each, reason, nanos) })
 	var receipt []byte
 	if s.nanos == 0 || f.m.CountsFromArrival {
 		receipt = f.m.Receipt
 	}
+	fields = keepOnly(fields, func(each *member) bool { return f.checkField(s, each, receipt, reason, nanos) })
 	if !other.isOfName() {
 		f.addLines(&s.names, s.quality, fields, receipt, reason, nanos)
 		return
@@ -104,7 +104,7 @@ func keepOnly(members []member, stays func(*member) bool) []member {
 }
 
 // checkField reports whether a field has a value that can be saved. Of any other it keeps the status.
-func (f *JSONFormat) checkField(s *scope, field *member, reason doubtReason, nanos int64) bool {
+func (f *JSONFormat) checkField(s *scope, field *member, receipt []byte, reason doubtReason, nanos int64) bool {
 	if field.role == valueKey && s.names[SensorName] != "" {
 		field.key = "value"
 	}
@@ -119,7 +119,7 @@ func (f *JSONFormat) checkField(s *scope, field *member, reason doubtReason, nan
 	}
 	if nameErr == nil && s.quality != "" {
 		line, _ := AppendKey(reason.appendMark(f.out.Lines), f.Table, &[4]string{s.names[PlantName], s.names[LineName], s.names[DeviceName]})
-		f.out.Lines = AppendTime(AppendStatus(line, s.sensorOf(field.key), s.quality), nanos)
+		f.out.Lines = AppendTime(appendReceipts(AppendStatus(line, s.sensorOf(field.key), s.quality), len(f.out.Lines)+int(reason), receipt), nanos)
 	}
 	return false
 }

@@ -64,7 +64,7 @@ func Run(ctx context.Context, config Config) (_ bridge.Counts, err error) {
 		if err = c.join(); err == nil {
 			err = c.consume(ctx)
 		}
-		if !errors.Is(err, bridge.ErrCutOff) && !errors.Is(err, errMadeAgain) {
+		if !errors.Is(err, bridge.ErrCutOff) && !errors.Is(err, errMadeAgain) && !errors.Is(err, errLookBack) {
 			break
 		}
 		// The client would keep its partitions for ever, while another member might save them.
@@ -107,14 +107,20 @@ func (c *consumer) prepare(ctx context.Context) (err error) {
 func (c *consumer) join() (err error) {
 	c.Log.Info("joining", "group", c.Group)
 	c.offsets = newOffsets(c.Log, c.poster, c.Digest(append([]string{c.RecordKey}, c.Topics...)...))
-	c.client, err = kgo.NewClient(slices.Concat(c.login, c.sources.subscription(), c.offsets.options(), []kgo.Opt{
-		kgo.ConsumerGroup(c.Group), kgo.SessionTimeout(sessionTimeout), kgo.WithLogger(&clientLog{log: c.Log}),
-		// The markers of transactions have offsets too, which would otherwise show as lag.
-		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(),
-		kgo.FetchMaxBytes(fetchBytes), kgo.FetchMaxWait(fetchWait), kgo.MetadataMaxAge(findTopicsEvery),
+	c.client, err = kgo.NewClient(slices.Concat(c.login, c.fetching(), c.sources.subscription(), c.offsets.options(), []kgo.Opt{
+		kgo.ConsumerGroup(c.Group), kgo.SessionTimeout(sessionTimeout), kgo.MetadataMaxAge(findTopicsEvery),
 	})...)
 	c.poster.Confirm = (&membership{client: c.client, group: c.Group}).confirm
 	return err
+}
+
+// fetching returns what a client needs that reads records.
+func (c *consumer) fetching() []kgo.Opt {
+	return []kgo.Opt{
+		// The markers of transactions have offsets too, which would otherwise show as lag.
+		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(),
+		kgo.FetchMaxBytes(fetchBytes), kgo.FetchMaxWait(fetchWait), kgo.WithLogger(&clientLog{log: c.Log}),
+	}
 }
 
 const (

@@ -197,9 +197,6 @@ func membersComeAndGo(t *testing.T, perMilli int) {
 	sendSome()
 	r.awaitCommitted(int64(total))
 	r.expectLedger(ledger)
-	if perMilli == 1 {
-		r.expect("SELECT count(*)::text FROM rejected_readings", "0")
-	}
 }
 
 func TestOnlyCommittedTransactionsAreSaved(t *testing.T) {

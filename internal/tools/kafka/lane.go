@@ -23,7 +23,10 @@ type lane struct {
 	out     bridge.Batch
 	// receipt is that of the record which is being decoded.
 	receipt []byte
-	places  places
+	// untimed has that of all its records.
+	untimed untimed
+	// doubted has the lines that would come before an earlier record's.
+	doubted []bridge.Span
 }
 
 func (c *consumer) newLane() *lane {
@@ -35,10 +38,26 @@ func (c *consumer) newLane() *lane {
 	return l
 }
 
+func (l *lane) reset() {
+	l.out, l.untimed, l.doubted = bridge.Batch{Lines: l.out.Lines[:0]}, untimed{l.untimed.entries[:0], l.untimed.sensors[:0]}, l.doubted[:0]
+}
+
+// place gives a decoded record's lines that have no time the one that its partition has for them.
+func (l *lane) place(a *arrival) {
+	switch nanos, isInOrder := a.partition.places.put(a.Record, a.sensors); {
+	case !isInOrder:
+		l.doubted = append(l.doubted, a.entries...)
+	case nanos != timeOf(a.Record):
+		for _, entry := range a.entries {
+			l.out.SetTime(entry, nanos)
+		}
+	}
+}
+
 // decodeAll returns once the cluster has the claims that the lines rest on.
 func (l *lane) decodeAll(ctx context.Context) error {
 	for {
-		l.out = bridge.Batch{Lines: l.out.Lines[:0]}
+		l.reset()
 		for _, record := range l.records {
 			l.decode(record)
 			l.deliver(record.partition)
@@ -75,14 +94,16 @@ func (l *lane) decode(a *arrival) {
 		m.Unstamped, m.Arrived = true, now()
 	}
 	var err error
+	before := l.untimed
 	if m.Source, err = l.sources.of(a.Record); err == nil {
 		from := len(l.out.Lines)
 		if l.decoder.Decode(&m, &l.out); !m.Unstamped && bytes.Contains(l.out.Lines[from:], l.receipt) {
-			l.places.check(&l.out, from, a.Record, m.Arrived)
+			l.untimed.add(&l.out, bridge.Span{From: from, To: len(l.out.Lines)}, &m)
 		}
 	} else if len(m.Payload) > 0 {
 		l.out.Refuse(m.Topic, m.Payload, err)
 	}
+	a.untimed = untimed{l.untimed.entries[len(before.entries):], l.untimed.sensors[len(before.sensors):]}
 	if l.out.Counts.Refused > refused {
 		// At the record's own time, it might expire at once.
 		l.out.KeepWhole(&bridge.Message{Topic: string(appendPlace(nil, a.Record)), Payload: a.Value, Key: a.Key, Arrived: now()})

@@ -72,7 +72,7 @@ func (m *merge) add(p *partition, records []*kgo.Record, hasMore bool) {
 	for _, record := range records {
 		l.newest = max(l.newest, record.Timestamp.UnixMilli())
 		l.fetched += sizeOf(record)
-		l.waiting = append(l.waiting, arrival{record, p, l.newest, l.fetched})
+		l.waiting = append(l.waiting, arrival{Record: record, partition: p, due: l.newest, end: l.fetched})
 	}
 	l.mayLag, l.heardAt = hasMore, m.waited
 }

@@ -1,12 +1,15 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +40,9 @@ type partition struct {
 	partitionID
 	// next belongs to the reader. It is the offset that is expected, or negative if the group has none.
 	next int64
+	// places and unread belong to the reader too.
+	places places
+	unread unread
 	// saved and committed are under the lock of offsets.
 	saved, committed position
 	// withdrawn is set once it is no longer assigned.
@@ -49,6 +55,24 @@ type position struct {
 	// offset is the one that follows it, and epoch its leader's.
 	offset int64
 	epoch  int32
+	// root is where a member that resumes there starts to look back.
+	root int64
+}
+
+// rootLabel precedes the root, with which a commit's metadata ends.
+const rootLabel = "; root "
+
+// resume starts it at a commit, and returns the proof that this has.
+func (p *partition) resume(offset int64, metadata string) (proof string) {
+	proof, spelled, _ := strings.Cut(metadata, rootLabel)
+	root, err := strconv.ParseInt(spelled, 10, 64)
+	if err != nil || root < 0 || root > offset {
+		root = max(offset-farthest, 0)
+	}
+	if p.next, p.unread = offset, (unread{root, offset}); root < offset {
+		p.places.noteRoot(offset-1, root)
+	}
+	return proof
 }
 
 // latest keeps the last of each partition's positions.
@@ -64,7 +88,7 @@ func latest(positions []position) []position {
 type offsets struct {
 	log      *slog.Logger
 	failures clientLog
-	// proof is a commit's metadata once the poster has proved the flags. It tells that to any member with the same.
+	// proof starts a commit's metadata once the poster has proved the flags. It tells that to any member with the same.
 	poster *bridge.Poster
 	proof  string
 	// committing is held throughout a commit, and is taken before mu.
@@ -102,8 +126,8 @@ func (o *offsets) resume(_ context.Context, _ *kgo.Client, fetched *kmsg.OffsetF
 	defer o.mu.Unlock()
 	for _, topic := range fetched.Topics {
 		for _, committed := range topic.Partitions {
-			p := &partition{partitionID: partitionID{topic.Topic, committed.Partition}, next: committed.Offset}
-			if committed.Metadata != nil && *committed.Metadata == o.proof {
+			p := &partition{partitionID: partitionID{topic.Topic, committed.Partition}}
+			if p.resume(committed.Offset, *cmp.Or(committed.Metadata, new(string))) == o.proof {
 				o.poster.Prove()
 			}
 			o.assigned[p.partitionID] = p
@@ -207,14 +231,14 @@ func (o *offsets) commitSome(ctx context.Context, client *kgo.Client, some []pos
 		}
 		wanted[p.topic][p.number] = kgo.EpochOffset{Epoch: p.epoch, Offset: p.offset}
 	}
-	var metadata string
+	var proof string
 	if o.poster.IsProven() {
-		metadata = o.proof
+		proof = o.proof
 	}
 	ctx = kgo.PreCommitFnContext(ctx, func(request *kmsg.OffsetCommitRequest) error {
 		for _, topic := range request.Topics {
-			for i := range topic.Partitions {
-				topic.Partitions[i].Metadata = &metadata
+			for i, each := range topic.Partitions {
+				topic.Partitions[i].Metadata = new(fmt.Sprint(proof, rootLabel, due[partitionID{topic.Topic, each.Partition}].root))
 			}
 		}
 		return nil

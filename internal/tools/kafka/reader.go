@@ -34,12 +34,16 @@ type arrival struct {
 	// due is the highest timestamp of its partition up to it, in milliseconds, and end counts that partition's bytes.
 	due int64
 	end int
+	// untimed is set once it is decoded.
+	untimed
 }
 
 // reader turns what has been fetched into parcels.
 type reader struct {
 	*consumer
 	lanes []*lane
+	// rear decodes the records before a commit. It is nil until one is needed.
+	rear *lane
 	// notes starts the next parcel.
 	notes    bridge.Batch
 	failures clientLog
@@ -148,27 +152,44 @@ func (r *reader) noteFailure(fetched kgo.FetchTopicPartition) error {
 
 // decodeSome returns a parcel of the first records, and the others.
 func (r *reader) decodeSome(ctx context.Context, polled []arrival) (next *parcel, rest []arrival, _ error) {
-	next, r.notes = &parcel{Batch: r.notes}, bridge.Batch{}
-	for bytes := 0; len(polled) > 0 && bytes < bridge.BatchBytes; polled = polled[1:] {
-		a := &polled[0]
+	count := 0
+	for bytes := 0; count < len(polled) && bytes < bridge.BatchBytes; count++ {
+		a := &polled[count]
 		if bytes += sizeOf(a.Record); !a.Attrs.IsControl() {
 			l := r.laneOf(a)
 			l.records = append(l.records, a)
-		}
-		if len(polled) == 1 || polled[1].partition != a.partition || bytes >= bridge.BatchBytes {
-			next.reached = append(next.reached, position{a.partition, a.Offset + 1, a.LeaderEpoch})
 		}
 	}
 	var decoding errgroup.Group
 	for _, l := range r.lanes {
 		decoding.Go(func() error { return l.decodeAll(ctx) })
 	}
-	err := decoding.Wait()
+	if err := decoding.Wait(); err != nil {
+		return nil, nil, err
+	} else if err := r.lookBack(ctx, polled[:count]); err != nil {
+		return nil, nil, err
+	}
+	next, r.notes = &parcel{Batch: r.notes, reached: r.place(polled[:count])}, bridge.Batch{}
 	for _, l := range r.lanes {
+		l.out.DoubtTimes(l.doubted)
 		next.Add(&l.out)
 		l.records = l.records[:0]
 	}
-	return next, polled, err
+	return next, polled[count:], nil
+}
+
+// place settles the times of some decoded records, and returns how far they reach.
+func (r *reader) place(decoded []arrival) (reached []position) {
+	for i := range decoded {
+		a := &decoded[i]
+		if len(a.sensors) > 0 {
+			r.laneOf(a).place(a)
+		}
+		if i == len(decoded)-1 || decoded[i+1].partition != a.partition {
+			reached = append(reached, position{a.partition, a.Offset + 1, a.LeaderEpoch, a.partition.places.rootOf(a.Offset + 1)})
+		}
+	}
+	return reached
 }
 
 // laneOf keeps a device's records in one lane, and so in order.

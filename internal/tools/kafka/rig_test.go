@@ -127,9 +127,10 @@ func (r *rig) expect(query string, want ...string) {
 
 func (r *rig) expectLedger(ledger *kafkatest.Ledger) {
 	r.t.Helper()
-	if missing, err := ledger.Check(r.texts(kafkatest.StoredQuery), r.texts(kafkatest.RejectedQuery)); missing != 0 || err != nil {
+	if missing, err := ledger.Check(r.texts(kafkatest.StoredQuery)); missing != 0 || err != nil {
 		r.t.Errorf("%d readings are missing: %v", missing, err)
 	}
+	r.expect(rejected, "0")
 }
 
 // expectRefused is expect for a column of the refused lines, which are recorded in the background.

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"bytes"
+	"maps"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -12,10 +13,16 @@ import (
 )
 
 // A reading with no time gets its record's millisecond, and the last three digits of its offset for the microsecond.
-// That depends on no other record, so a replay gives the same. A change to this rule would make a replay double them.
+// Where that is not after the reading before it, as when the digits start again in a burst, it is moved on to the microsecond after that one.
+// This depends only on the partition's records, so a replay gives the same. A change to this rule would make a replay double them.
 
-// mostPlaces bounds the sensors that a lane remembers, at about 40 bytes each.
-const microsPerMilli, mostPlaces = 1000, 1 << 19
+const (
+	microsPerMilli = 1000
+	// reach is how many offsets may lie between a record and the one that moves it on. A member that resumes reads as many again.
+	reach = 10_000
+	// farthest is for how many offsets a sensor is remembered, and how far a member looks back if its commit does not say.
+	farthest = 10 * reach
+)
 
 func now() int64 { return time.Now().Truncate(time.Microsecond).UnixNano() }
 
@@ -30,40 +37,105 @@ func timeOf(record *kgo.Record) int64 {
 	return nanos + record.Offset%microsPerMilli*int64(time.Microsecond)
 }
 
-// places has the last record that gave each sensor of a partition a time, by their hash. Where the digits start again within a millisecond,
-// the later reading would come before the earlier one, so it is set aside.
-type places map[uint64]place
+// untimed is the lines of a record that have got their time from it, and the hashes of their sensors.
+type untimed struct {
+	entries []bridge.Span
+	sensors []uint64
+}
 
-type place struct{ nanos, offset int64 }
-
-// check takes a record's lines, which are a batch's from some offset on, and the time that it has given them.
-func (p *places) check(out *bridge.Batch, from int, record *kgo.Record, nanos int64) {
-	if *p == nil || len(*p) >= mostPlaces {
-		*p = places{}
-	}
-	entries := out.EntriesOf(bridge.Span{From: from, To: len(out.Lines)})
-	// Setting one aside moves those behind it.
-	for i := len(entries) - 1; i >= 0; i-- {
-		if out.TimeOf(entries[i]) == nanos && !out.IsSetAside(entries[i]) && !p.add(out.Text(entries[i]), record, nanos) {
-			out.DoubtTime(entries[i])
+// add takes those of some lines that have a record's time and its receipt.
+func (u *untimed) add(out *bridge.Batch, lines bridge.Span, m *bridge.Message) {
+	for _, entry := range out.EntriesOf(lines) {
+		line := out.Text(entry)
+		if out.TimeOf(entry) != m.Arrived || out.IsSetAside(entry) || !bytes.Contains(line, m.Receipt) {
+			continue
+		}
+		u.entries = append(u.entries, entry)
+		series, _, _ := bytes.Cut(line[:lineproto.KeyLength(line)], []byte(",quality="))
+		owner := xxhash.Sum64(series)
+		for field := range lineproto.FieldKeys(line) {
+			if !bytes.HasSuffix(field, []byte(receiptKey)) {
+				u.sensors = append(u.sensors, owner^xxhash.Sum64(field))
+			}
 		}
 	}
 }
 
-// add reports whether a line's sensors come in order.
-func (p *places) add(line []byte, record *kgo.Record, nanos int64) bool {
-	series, _, _ := bytes.Cut(line[:lineproto.KeyLength(line)], []byte(",quality="))
-	owner := xxhash.Sum64(series) + xxhash.Sum64String(record.Topic) + uint64(record.Partition)
-	for field := range lineproto.FieldKeys(line) {
-		if bytes.HasSuffix(field, []byte(receiptKey)) {
+// places has what a partition's later times depend on. It belongs to the reader.
+type places struct {
+	// last has the last record that gave each sensor a time. kept is how many the last pruning left.
+	last map[uint64]place
+	kept int
+	// roots has the first root of the records in each recent stretch of offsets, by its number.
+	roots map[int64]int64
+}
+
+// place is where a record's readings have gone.
+type place struct {
+	offset, millis, nanos int64
+	// root is the offset from which a reader finds the same: its own, or the root of the record that has moved it on.
+	root int64
+	// highest is the latest time that its sensor has got from records of that millisecond.
+	highest int64
+}
+
+// put takes the partition's records in order, and returns a record's time. It is not isInOrder if one that is out of reach has a later time.
+func (p *places) put(record *kgo.Record, sensors []uint64) (nanos int64, isInOrder bool) {
+	at := place{offset: record.Offset, millis: record.Timestamp.UnixMilli(), nanos: timeOf(record), root: record.Offset}
+	var highest int64
+	for _, sensor := range sensors {
+		last := p.last[sensor]
+		if last.offset >= at.offset || last.millis > at.millis {
 			continue
 		}
-		sensor := owner ^ xxhash.Sum64(field)
-		last := (*p)[sensor]
-		if isSameMilli := last.nanos/int64(time.Millisecond) == nanos/int64(time.Millisecond); isSameMilli && last.offset < record.Offset && last.nanos >= nanos {
-			return false
+		if at.offset-last.offset <= reach && last.nanos >= at.nanos {
+			at.nanos, at.root = last.nanos+int64(time.Microsecond), last.root
 		}
-		(*p)[sensor] = place{nanos, record.Offset}
+		if last.millis == at.millis {
+			highest = max(highest, last.highest)
+		}
 	}
-	return true
+	at.highest = max(highest, at.nanos)
+	p.prune(at.offset)
+	for _, sensor := range sensors {
+		p.last[sensor] = at
+	}
+	p.noteRoot(at.offset, at.root)
+	return at.nanos, at.nanos > highest
+}
+
+// prune makes room for the sensors of the record at an offset.
+func (p *places) prune(offset int64) {
+	const leastPruned = 1000
+	if p.last == nil {
+		p.last = map[uint64]place{}
+	} else if len(p.last) > 2*p.kept+leastPruned {
+		maps.DeleteFunc(p.last, func(_ uint64, last place) bool { return offset-last.offset > farthest })
+		p.kept = len(p.last)
+	}
+}
+
+// stretch is how many offsets share a root.
+const stretch = reach / 10
+
+func (p *places) noteRoot(offset, root int64) {
+	if p.roots == nil {
+		p.roots = map[int64]int64{}
+	}
+	if first, isKnown := p.roots[offset/stretch]; !isKnown || root < first {
+		p.roots[offset/stretch] = root
+	}
+}
+
+// rootOf returns the first offset that the times of the records from some offset on can depend on. It is asked in order.
+func (p *places) rootOf(offset int64) int64 {
+	root := offset
+	for number, first := range p.roots {
+		if number < (offset-reach)/stretch {
+			delete(p.roots, number)
+		} else {
+			root = min(root, first)
+		}
+	}
+	return root
 }

@@ -3,12 +3,12 @@ package kafka
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"shoal/internal/tools/bridge"
 	"shoal/internal/tools/kafka/kafkatest"
 )
 
@@ -26,7 +26,7 @@ func (r *rig) sendPlaced(records ...*kgo.Record) {
 
 const rejected = "SELECT ((SELECT count(*) FROM rejected_readings) + (SELECT count(*) FROM rejected_text_readings))::text"
 
-func TestReadingsOfOneMillisecondKeepTheirOrderOrAreSetAside(t *testing.T) {
+func TestReadingsOfOneMillisecondKeepTheirOrder(t *testing.T) {
 	t.Parallel()
 	for format, value := range map[string]string{"json": `{"%s": %d}`, "line": "readings %s=%d"} {
 		t.Run(format, func(t *testing.T) {
@@ -42,8 +42,8 @@ func TestReadingsOfOneMillisecondKeepTheirOrderOrAreSetAside(t *testing.T) {
 			r.sendPlaced(records...)
 			r.start()
 			r.awaitCommitted(1003)
-			r.expect("SELECT sensor || ' ' || count(*) || ' ' || last(value, ts) FROM readings GROUP BY sensor ORDER BY 1", "a 1 999", "before 998 997", "early 1 998", "late 1 1001")
-			r.expect("SELECT reason || ' ' || value FROM rejected_readings ORDER BY ts", "doubtful time 1000", "doubtful time 1002")
+			r.expect("SELECT sensor || ' ' || count(*) || ' ' || last(value, ts) FROM readings GROUP BY sensor ORDER BY 1", "a 3 1002", "before 998 997", "early 1 998", "late 1 1001")
+			r.expect(rejected, "0")
 		})
 	}
 }
@@ -51,6 +51,7 @@ func TestReadingsOfOneMillisecondKeepTheirOrderOrAreSetAside(t *testing.T) {
 func TestABurstIsAccountedForOnceWhereverReadingResumes(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1)
+	r.storeLate()
 	var records []*kgo.Record
 	for i := range 1010 {
 		records = append(records, placed(0, i/7, fmt.Sprintf(`{"a": %d}`, i)))
@@ -69,7 +70,6 @@ func TestABurstIsAccountedForOnceWhereverReadingResumes(t *testing.T) {
 		_, err := stop()
 		r.must(err)
 		r.expectLedger(ledger)
-		r.expect("SELECT value::text FROM rejected_readings ORDER BY ts", "1000", "1001", "1002", "1003")
 	}
 	r.expect("SELECT count(*)::text FROM shoal.refused_lines", "0")
 }
@@ -128,7 +128,7 @@ func TestEqualRecordsThatGetOneTimeInTwoPartitionsAreBothAccountedFor(t *testing
 	r.expect("SELECT concat_ws(' ', sensor, reason, value) FROM rejected_text_readings", "a.kafka_record conflict "+topic+"/1/0")
 }
 
-func TestARecordsTimeDependsOnNoOtherRecord(t *testing.T) {
+func TestARecordGetsTheSameTimeWhereverReadingResumes(t *testing.T) {
 	t.Parallel()
 	for format, values := range map[string][4]string{
 		"json": {`{"m.a": 1}`, `{"sensor": "m", "value": {"a": 1}}`, `{"m.a": 0}`, `{"b": 1}`},
@@ -212,36 +212,100 @@ func TestEverySpellingOfASensorHasOneReceipt(t *testing.T) {
 	r.expectRefused("substring(reason FROM 'has no value')", "has no value")
 }
 
-// This is a known issue, so the test is expected to fail. The reading is rejected as late, unless its table stores those.
-func TestAMemberThatResumesWhereTheDigitsStartAgainSetsTheReadingAside(t *testing.T) {
-	t.Parallel()
-	c := &consumer{Config: Config{Topics: []string{topic}, RecordKey: "{plant}/{line}/{device}", Settings: bridge.Settings{Format: "json", Table: "readings"}}}
-	c.sources, _ = newSources(&c.Config)
-	var l *lane
-	for _, offset := range []int64{999, 1000} {
-		each := placed(0, 0, `{"on": 1}`)
-		each.Offset, l = offset, c.newLane()
-		l.decode(&arrival{Record: each})
-	}
-	if !l.out.IsSetAside(l.out.Entries()[0]) {
-		t.Skip("expected to fail: the later reading has the earlier time")
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+func (r *rig) storeLate() {
+	_, err := r.conn.Exec(r.t.Context(), "ALTER TABLE readings SET (late_readings = 'store')")
+	r.must(err)
 }
 
-// This is a known issue, so the test is expected to fail. The readings are kept among the rejected ones.
+// burst returns one device's records from one number to another, of which 1,500 share a millisecond.
+func burst(from, to int) (records []*kgo.Record) {
+	for i := from; i < to; i++ {
+		records = append(records, placed(0, i/1500, fmt.Sprintf(`{"part": %d}`, i)))
+	}
+	return records
+}
+
 func TestABurstWithNoTimesIsStoredWhole(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1)
-	var records []*kgo.Record
-	for i := range 3000 {
-		records = append(records, placed(0, i/1500, `{"part": 1}`))
+	r.storeLate()
+	ledger, from := kafkatest.NewLedger(), 0
+	// Each member resumes in the burst, and the first just where the digits start again.
+	for _, to := range []int{1000, 2001, reach + 3000, reach + 3100} {
+		records := burst(from, to)
+		r.sendPlaced(records...)
+		r.must(ledger.Add(records...))
+		stop := r.start()
+		r.awaitCommitted(int64(to))
+		_, err := stop()
+		r.must(err)
+		from = to
 	}
-	r.sendPlaced(append(records, placed(0, 4, `{"part": 1}`))...)
+	r.expectLedger(ledger)
+}
+
+func TestAMemberThatLooksBackToTheRootFindsTheSameTimes(t *testing.T) {
+	draw := rand.New(rand.NewPCG(1, 2))
+	type entry struct {
+		*kgo.Record
+		sensors     []uint64
+		nanos, root int64
+	}
+	var log []entry
+	var whole places
+	// Bursts and lulls of a few busy sensors and many rare ones, from producers whose clocks differ.
+	for micros, pace := 0.0, 0.0; len(log) < 12*reach; micros += pace {
+		if len(log)%(3*reach/2) == 0 {
+			pace = []float64{0.05, 0.3, 2, 500}[len(log)/(3*reach/2)%4]
+		}
+		sensor := uint64(draw.IntN(1 << draw.IntN(14)))
+		each := entry{Record: placed(0, int(micros/1000)+int(sensor%3), ""), sensors: []uint64{sensor, sensor + 3}, root: whole.rootOf(int64(len(log)))}
+		each.Offset = int64(len(log))
+		each.nanos, _ = whole.put(each.Record, each.sensors)
+		log = append(log, each)
+	}
+	for commit := 1; commit < len(log)-reach; commit += 4999 {
+		var resumed places
+		for _, each := range log[log[commit].root : commit+reach] {
+			if nanos, _ := resumed.put(each.Record, each.sensors); each.Offset >= int64(commit) && nanos != each.nanos {
+				t.Fatalf("after a commit of %d, the record %d is %d ns off", commit, each.Offset, nanos-each.nanos)
+			}
+		}
+	}
+}
+
+func TestAReadingIsSetAsideIfALaterOneOfItsMillisecondIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	r.storeLate()
+	var records []*kgo.Record
+	for i := range reach + 1003 {
+		records = append(records, placed(0, 0, map[int]string{999: `{"a": 1}`, reach + 1000: `{"a": 2}`, reach + 1001: `{"a": 3}`, reach + 1002: `{"b": 4}`}[i]))
+	}
+	r.sendPlaced(records...)
 	r.start()
-	r.awaitCommitted(3001)
-	if stored := r.rows("SELECT count(*)::text FROM readings"); stored != "3001" {
-		t.Skipf("expected to fail: %s of 3001 are stored", stored)
+	r.awaitCommitted(reach + 1003)
+	r.expect(everything, "p/l/d a 999 1", "p/l/d b 2 4")
+	r.expect("SELECT reason || ' ' || value FROM rejected_readings ORDER BY ts", "doubtful time 2", "doubtful time 3")
+}
+
+// This is a known issue, so the test is expected to fail. Only the record that is gone could say where the other went.
+func TestARewindPastRecordsThatAreGoneDoublesNoReadingOfABurst(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	r.storeLate()
+	r.sendPlaced(burst(0, 1002)...)
+	for i := range 2 {
+		stop := r.start()
+		r.awaitCommitted(1002)
+		_, err := stop()
+		if r.must(err); i == 0 {
+			r.must(r.brokers.DeleteRecords(topic, 0, 1000))
+			r.commit(1000)
+		}
+	}
+	if r.rows("SELECT ((SELECT count(*) FROM readings) + (SELECT count(*) FROM rejected_readings))::text") != "1002" {
+		t.Skip("expected to fail: the last readings are there twice")
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

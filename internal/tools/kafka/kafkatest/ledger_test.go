@@ -11,24 +11,23 @@ import (
 func TestALedgerTakesOnlyEachRecordOnceAndInItsPlace(t *testing.T) {
 	ledger := NewLedger()
 	for i := range int64(3) {
-		if err := ledger.Add(&kgo.Record{Key: []byte("p/l/d"), Value: fmt.Appendf(nil, `{"a": %d}`, i), Timestamp: time.UnixMilli(7), Offset: 998 + i}); err != nil {
+		if err := ledger.Add(&kgo.Record{Key: []byte("p/l/d"), Value: fmt.Appendf(nil, `{"a": %d}`, i), Timestamp: time.UnixMicro(epoch + 7000), Offset: 998 + i}); err != nil {
 			t.Fatal(err)
 		}
 	}
-	const first, second, third, wrong = "p/l/d/a 7 0", "p/l/d/a 7 1", "p/l/d/a 7 2", -1
+	const first, second, third, wrong = "p/l/d/a 7998 0", "p/l/d/a 7999 1", "p/l/d/a 8000 2", -1
 	for name, c := range map[string]struct {
-		stored, rejected []string
-		missing          int
+		stored  []string
+		missing int
 	}{
-		"whole":               {[]string{first, second}, []string{third}, 0},
-		"yet to arrive":       {[]string{first}, nil, 2},
-		"a hole":              {[]string{second}, nil, wrong},
-		"swapped":             {[]string{second, first}, []string{third}, wrong},
-		"stored twice":        {[]string{first, second, second}, nil, wrong},
-		"rejected twice":      {[]string{first}, []string{third, third}, wrong},
-		"rejected needlessly": {[]string{first}, []string{second, third}, wrong},
+		"whole":         {[]string{first, second, third}, 0},
+		"yet to arrive": {[]string{first}, 2},
+		"a hole":        {[]string{second}, wrong},
+		"swapped":       {[]string{second, first, third}, wrong},
+		"stored twice":  {[]string{first, second, second}, wrong},
+		"not moved on":  {[]string{first, second, "p/l/d/a 7000 2"}, wrong},
 	} {
-		missing, err := ledger.Check(c.stored, c.rejected)
+		missing, err := ledger.Check(c.stored)
 		if err != nil {
 			missing = wrong
 		}
