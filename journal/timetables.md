@@ -49,6 +49,22 @@ One cause was found by reading. Readers back off while the keepers are sealed, a
 - That a mean of each relay's trips would do. After one outage it kept sound relays out for many seconds, so it now falls at once.
 - That a late round could go to all four relays. At the start, that alone kept them full.
 
+## More relays, and closer departures, in 0.7.0
+
+A review modelled three constants. I varied each in the same model, with a fifth of the hosts noisy, over three seeds. Cells are the p50 and p99 of a read, and then the p99 in the second after a zone is cut off with two keepers.
+
+| Change | 12 four-core | 36 | 108 | 90 one-core | 490 |
+| --- | --- | --- | --- | --- | --- |
+| None | 7.4, 14.9; 31 | 7.7, 14.9; 31 | 8.2, 15.9; 26 | 9.4, 21.2; 28 | 12.8, 35.6; 38 |
+| Eight relays of its zone, not four | The same | The same | The same | The same | 12.0, 30.7; 35 |
+| That, and no least gap between a server's rounds | 6.9, 12.3; 29 | 7.1, 12.2; 28 | 7.5, 13.5; 23 | 8.8, 20.1; 27 | 11.5, 30.3; 34 |
+| That, and every spacing a quarter smaller, as the review had it | 7.3, 13.7; 27 | 7.6, 13.9; 26 | 7.9, 15.5; 22 | 8.7, 19.4; 26 | 10.2, 25.8; 30 |
+| **In its place, only the largest spacing is** | 7.1, 12.9; 28 | 7.1, 11.9; 26 | 7.6, 13.4; 22 | 9.0, 20.5; 28 | 10.2, 26.2; 31 |
+
+The review's spacing put four-core relays on 0.75 where they had 0.5, and took back half their gain.
+The clock's messages rise by a sixth to a third. On 490 machines the busiest keeper goes from 25% of its core to 32, and the busiest relay from 29 to 42. On 108 that relay goes from 1.1 cores to 1.25.
+With pauses of about 15 in place of 3, the p99 on 490 falls from 41 to 31. The model knows no bare acknowledgements, of which more links have more.
+
 ## The rules in detail, as of 0.6.0
 
 ### Relays

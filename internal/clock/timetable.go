@@ -15,6 +15,8 @@ const (
 	// A relay with shorter pauses than leastPeriod keeps no timetable.
 	leastPeriod               = 3 * time.Millisecond
 	leastSpacing, mostSpacing = Tick / 16, Tick
+	// Rounds are spaced by at most sparsest, at which a one-core keeper is about a third busy.
+	sparsest = 3 * Tick / 4
 	// A round takes a relay as long as it takes a keeper to answer fewestRelays.
 	fewestRelays = 12
 	// Each usual relay gets one of every refreshRounds, so that what is known of it stays true.
@@ -51,7 +53,7 @@ func (r *reader) planRounds(now time.Duration) {
 	} else if wanted < 3*r.spacing/5 && r.spacing > leastSpacing {
 		r.spacing /= 2
 	}
-	period := Ticks(time.Duration(max(r.seat.Of, fewestRelays)) * r.spacing)
+	period := Ticks(time.Duration(max(r.seat.Of, fewestRelays)) * min(r.spacing, sparsest))
 	if r.period = time.Duration(period) * Tick; r.seat.Of == 0 || len(r.relays) > 0 || r.period < leastPeriod {
 		r.period = 0
 		return
@@ -133,7 +135,7 @@ func (r *reader) departure(earliest time.Duration) (time.Duration, bool) {
 	if r.period > 0 {
 		return nextMultiple(max(earliest, r.sentAt), r.origin, r.period), true
 	}
-	if best, call := r.nextCall(max(earliest, r.sentAt+r.distance/2), 100); best != nil {
+	if best, call := r.nextCall(max(earliest, r.sentAt), 100); best != nil {
 		return call - best.margin(), true
 	}
 	return 0, false

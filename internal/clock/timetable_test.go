@@ -40,8 +40,11 @@ func (c crowd) start(t testing.TB, seed uint64) *crowdRun {
 	for i, n := range run.servers {
 		var usual []topology.NodeID
 		inZone := c.relays / 3
-		for next := range 4 {
+		for next := range min(inZone, 8) {
 			usual = append(usual, run.relays[i%3*inZone+(i/3+next)%inZone].id)
+		}
+		for next := 0; len(usual) < 4; next++ {
+			usual = append(usual, run.relays[(i+1+next/inZone)%3*inZone+(i/3+next)%inZone].id)
 		}
 		n.clock.UseRelays(usual, []topology.NodeID{run.servers[0].id}[:min(i, 1)]...)
 		rate := c.coldRate
@@ -58,7 +61,7 @@ func (r *crowdRun) readAt(n *testNode, rate float64) {
 	n.work(0, func() {
 		began := r.now
 		n.clock.ReadFunc(func(Reading, error) {
-			if n.machine.stolen < 0.1 {
+			if n.machine.stolen < 0.1 && !n.cutOff {
 				r.reads = append(r.reads, r.now-began)
 			}
 		})
@@ -113,11 +116,18 @@ func TestTimetablesAreKeptAgainSoonAfterAnOutage(t *testing.T) {
 	}
 }
 
+func TestManyRelaysMakeAReadLittleSlower(t *testing.T) {
+	r := crowd{cores: 1, relays: 24, servers: 72, hot: 72, hotRate: 222}.start(t, 1)
+	if median, _ := r.measure(300 * time.Millisecond); median > 9*time.Millisecond || r.busiest(r.keepers) > 0.4 {
+		t.Errorf("reads took %v, and a keeper %.2f cores", median, r.busiest(r.keepers))
+	}
+}
+
 // BenchmarkCrowds reports simulated times.
 func BenchmarkCrowds(b *testing.B) {
 	for name, c := range map[string]crowd{
-		"90x1": ninetyMachines, "1000x1": {cores: 1, relays: 24, servers: 500, hot: 72, hotRate: 222, coldRate: 20},
-		"72x4": {cores: 4, relays: 12, servers: 55, hot: 55, hotRate: 1000},
+		"90x1": ninetyMachines, "490x1": {cores: 1, relays: 24, servers: 432, hot: 72, hotRate: 222, coldRate: 20},
+		"36x4": {cores: 4, relays: 6, servers: 25, hot: 25, hotRate: 2500}, "108x4": {cores: 4, relays: 12, servers: 91, hot: 91, hotRate: 1500},
 	} {
 		b.Run(name, func(b *testing.B) {
 			c.noisyShare = 0.15

@@ -422,6 +422,17 @@ func TestRelaysBoundTheClocksLoadAndFormNoCycle(t *testing.T) {
 	}
 }
 
+func TestAServerOfALargeZoneUsesMostOfItsRelays(t *testing.T) {
+	c := newCrowd(2000, 1).store(2_400_000)
+	c.deal()
+	for id, plan := range c.plans() {
+		isFar := func(relay topology.NodeID) bool { return c.node(relay).Zone != c.node(id).Zone }
+		if plan.IsServer && (len(plan.Relays) <= enoughRelays || len(plan.Relays) > mostRelays || slices.ContainsFunc(plan.Relays, isFar)) {
+			t.Fatalf("server %d uses %v", id, plan.Relays)
+		}
+	}
+}
+
 func TestOwnStatementsAndLoadingCopiesCallForNoMoreServers(t *testing.T) {
 	c := newCrowd(60, 2)
 	server, known := c.deal().Teams[0].Servers[0][0], c.known()

@@ -33,8 +33,9 @@ const (
 	// A zone has a relay of the clock for every easyAskers servers and busy nodes, up to its part of easyRelays, and then for every
 	// mostAskers. More relays cost the keepers nothing, since each then makes fewer rounds.
 	easyAskers, mostAskers, easyRelays = 6, 12, 12
-	// A node uses mostRelays, so that it can leave out slow ones. On a shared machine, usualRelays are enough.
-	usualRelays, mostRelays = 2, 4
+	// A node uses up to mostRelays of its zone, so that a departure is always near, and makes them up to enoughRelays
+	// from other zones, so that it can leave out slow ones. On a shared machine, usualRelays are enough.
+	usualRelays, enoughRelays, mostRelays = 2, 4, 8
 )
 
 // level is a number that changes seldom.

@@ -123,11 +123,11 @@ func (v *vantage) relays(plan *Plan, seat int) (usual, spare []topology.NodeID) 
 		turn = 0
 	}
 	// Neighbours' timetables fill each other's gaps.
-	usual = v.inTurn(v.own.Relays, turn%max(len(v.own.Relays), 1), mostRelays, v.isUp)
-	wanted := mostRelays
+	wanted, most := enoughRelays, mostRelays
 	if v.sharesMachine() {
-		wanted = usualRelays
+		wanted, most = usualRelays, enoughRelays
 	}
+	usual = v.inTurn(v.own.Relays, turn%max(len(v.own.Relays), 1), most, v.isUp)
 	for _, team := range v.others {
 		usual = append(usual, v.inTurn(team.Relays, seat, wanted-len(usual), v.isUp)...)
 	}
