@@ -18,7 +18,8 @@ func TestAPoolPingsANodeOnceHoweverManyQueriesWaitForIt(t *testing.T) {
 	now := r.clock.now()
 	hanging := &query{due: now}
 	hanging.attempts.Store(maxAttempts)
-	d := &dashboards{run: r, pool: newPool(), queues: make([]nodeQueue, 1)}
+	d := &dashboards{run: r, pool: newPool(r), queues: make([]nodeQueue, 1)}
+	hanging.takenBy.Store(1)
 	d.queues[0].owedSince.Store(int64(now))
 
 	pings := 0
@@ -40,7 +41,7 @@ func idleDashboards() *dashboards {
 	r := &run{Config: Config{Settings: Settings{Timeout: time.Minute, Pool: true, Faults: true}}, clock: newClock(), recorder: newRecorder(1, 1)}
 	r.nodes = newNodes(r.clock, make([]client.Place, 1), team.Solo())
 	r.recorder.start = r.clock.now()
-	return &dashboards{run: r, pool: newPool(), queues: make([]nodeQueue, 1)}
+	return &dashboards{run: r, pool: newPool(r), queues: make([]nodeQueue, 1)}
 }
 
 func TestAQueryThatQueuesForHalfItsTimeoutIsDroppedAndCountsAsFailed(t *testing.T) {
