@@ -35,13 +35,9 @@ type journal struct {
 	untold []entry
 }
 
-type entry struct {
-	check.Write
-	Acknowledged bool `json:",omitempty"`
-}
-
 type round struct {
-	Entries []entry
+	// Entries are from packEntries.
+	Entries []byte
 	End     int64
 	Done    bool
 	Error   string
@@ -118,7 +114,7 @@ func (j *journal) share(ctx context.Context, phase func(context.Context) error) 
 func (j *journal) holdRound(mine round) (allDone bool, err error) {
 	speaking := j.clock.now()
 	j.mutex.Lock()
-	mine.Entries, j.untold = j.untold, nil
+	mine.Entries, j.untold = packEntries(j.untold), j.untold[:0]
 	j.mutex.Unlock()
 	mine.End = j.end.Load()
 	rounds, err := team.Gather(j.team, mine)
@@ -132,10 +128,11 @@ func (j *journal) holdRound(mine round) (allDone bool, err error) {
 		}
 		j.endBy(fleet.Time(theirs.End))
 		allDone = allDone && theirs.Done
-		if index != j.team.Index {
-			for _, e := range theirs.Entries {
-				j.enter(e, j.spoke[1], heard)
-			}
+		if index == j.team.Index {
+			continue
+		}
+		if err := unpackEntries(theirs.Entries, func(e entry) { j.enter(e, j.spoke[1], heard) }); err != nil {
+			return false, fmt.Errorf("client %d: %w", index+1, err)
 		}
 	}
 	j.complete.Store(int64(j.spoke[0]))

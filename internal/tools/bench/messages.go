@@ -14,7 +14,8 @@ import (
 // being a load of its own.
 const scrapers = 4
 
-var sentMetric = regexp.MustCompile(`(?m)^shoal_sent_(\w+)_messages_total (\S+)$`)
+// sentMetric begins with plain text, and not with ^, so that a search skips from one such line to the next.
+var sentMetric = regexp.MustCompile(`\nshoal_sent_(\w+)_messages_total (\S+)`)
 
 // sentCounts is what one node had sent to others by some time, by kind.
 type sentCounts struct {

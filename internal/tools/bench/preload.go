@@ -17,8 +17,7 @@ import (
 // preloadRequest is about how many readings one request of the preload holds.
 const preloadRequest = 20_000
 
-// preload posts the fleet's history, oldest first, until the gateways are nearly
-// up to date or stop gaining on the present. It returns the number of readings.
+// preload posts the fleet's history, and returns the number of readings.
 func (r *run) preload(ctx context.Context, gateways []*gateway) (int64, error) {
 	var sent atomic.Int64
 	done := make(chan struct{})
@@ -27,16 +26,8 @@ func (r *run) preload(ctx context.Context, gateways []*gateway) (int64, error) {
 	defer progress.Wait()
 	defer close(done)
 
-	for lag := fleet.Never; lag > 2*fleet.Second; {
-		target := r.clock.now()
-		if err := r.preloadUntil(ctx, gateways, target, &sent); err != nil {
-			return 0, err
-		}
-		previous := lag
-		lag = r.clock.now() - target
-		if lag > previous/10*9 {
-			break
-		}
+	if err := r.bringUpToDate(ctx, gateways, &sent); err != nil {
+		return 0, err
 	}
 	if r.Target.Postgres {
 		if _, err := r.query(ctx, "vacuum", "VACUUM ANALYZE equipment, work_orders, readings"); err != nil {
@@ -44,6 +35,22 @@ func (r *run) preload(ctx context.Context, gateways []*gateway) (int64, error) {
 		}
 	}
 	return sent.Load(), nil
+}
+
+// bringUpToDate posts readings, oldest first, until the gateways are nearly up to date or stop gaining on the present.
+func (r *run) bringUpToDate(ctx context.Context, gateways []*gateway, sent *atomic.Int64) error {
+	for lag := fleet.Never; lag > 2*fleet.Second; {
+		target := r.clock.now()
+		if err := r.preloadUntil(ctx, gateways, target, sent); err != nil {
+			return err
+		}
+		previous := lag
+		lag = r.clock.now() - target
+		if lag > previous/10*9 {
+			break
+		}
+	}
+	return nil
 }
 
 func (r *run) preloadUntil(ctx context.Context, gateways []*gateway, target fleet.Time, sent *atomic.Int64) error {
