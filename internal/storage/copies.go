@@ -3,7 +3,6 @@ package storage
 import (
 	"time"
 
-	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -27,7 +26,7 @@ func (a *appender) idOf(s correctedSensor, time int64) readingID {
 // findCopies lists those of the current run's readings after a time that may be copies of deleted ones.
 func (a *appender) findCopies(s correctedSensor, stamp topology.Stamp, after int64) {
 	arrived := a.envelope.Guard.Arrived
-	if arrived == 0 || s.Deleted == 0 || stamp-s.Deleted > command.DeletedFor {
+	if arrived == 0 || s.Deleted <= a.envelope.Guard.After {
 		return
 	}
 	deletedAt := arrived - int64(stamp-s.Deleted)*time.Millisecond.Microseconds()

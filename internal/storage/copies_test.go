@@ -29,17 +29,19 @@ func TestAnUndatedWriteSkipsWhatMayHaveBeenDeletedJustBefore(t *testing.T) {
 	for name, each := range map[string]struct {
 		stamp   topology.Stamp
 		arrived int64
+		after   topology.Stamp
 		skipped []int
 	}{
-		"soon":            {deleted + 1, epoch + 1000*second, []int{0, 1, 2}},
-		"a fast clock":    {deleted + 1, epoch + 5*second, []int{0, 2}},
-		"with a deadline": {deleted + 1, 0, nil},
-		"long after":      {deleted + command.DeletedFor + 1, epoch + 1000*second, nil},
+		"soon":            {deleted + 1, epoch + 1000*second, 0, []int{0, 1, 2}},
+		"a fast clock":    {deleted + 1, epoch + 5*second, 0, []int{0, 2}},
+		"with a deadline": {deleted + 1, 0, 0, nil},
+		"held for long":   {deleted + 10*command.DeletedFor, epoch + 10_000*second, deleted - 1, []int{0, 1, 2}},
+		"sent after it":   {deleted + 1, epoch + 1000*second, deleted, nil},
 	} {
 		r := newWhole(t, vfs.NewMem())
 		appendReadings(r, 1, readingsAt(0, 1, 10, 20, 30))
 		r.Apply(deleted, deletionOf(t, r, 1, 10, 30))
-		terms := command.Terms{Since: each.stamp - 1, Whole: true, Guard: command.Guard{Arrived: each.arrived}}
+		terms := command.Terms{Since: each.stamp - 1, Whole: true, Guard: command.Guard{Arrived: each.arrived, After: each.after}}
 		if got := apply(r, each.stamp, command.EncodeWrite(nil, terms, readingsAt(0, 10, 20, 30, 40))); !slices.Equal(got.Skipped, each.skipped) {
 			t.Errorf("%s: the result is %+v", name, got)
 		}

@@ -14,9 +14,10 @@ type WriteOptions struct {
 	Snapshot *Snapshot
 	// Since, unless it is 0, is the stamp at which the request began, or read what it writes. It undoes no DELETE after that.
 	Since topology.Stamp
-	// Undated, unless it is 0, is the cluster time at which a request arrived that does not say how old it is.
-	// It brings back no reading that was deleted shortly before.
-	Undated int64
+	// Undated, unless it is 0, is the cluster time at which a request arrived whose readings may have been saved before.
+	// It brings back no reading that was deleted after HeldSince or, if that is 0, shortly before.
+	Undated   int64
+	HeldSince topology.Stamp
 	// Charge, if it is set, is asked before WriteTogether holds that many bytes of one device at once.
 	Charge func(bytes int) error
 	// Turn spares the first batch its wait for room.

@@ -1,6 +1,7 @@
 package readings
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -30,7 +31,11 @@ func (s *readingStream) guard() command.Guard {
 	if newest.ClusterVersion < version.V8 {
 		return command.Guard{}
 	}
-	return command.Guard{Latest: s.options.By.LeasedThrough(newest), Arrived: s.options.Undated}
+	guard := command.Guard{Latest: s.options.By.LeasedThrough(newest), Arrived: s.options.Undated}
+	if guard.Arrived != 0 {
+		guard.After = cmp.Or(s.options.HeldSince, s.since-min(s.since, command.DeletedFor))
+	}
+	return guard
 }
 
 func storesLate(tables *catalog.Catalog, id catalog.TableID) bool {

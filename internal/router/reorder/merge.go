@@ -61,6 +61,9 @@ func merge(writes []*write) *merged {
 		r.Span = keys.Span{Start: min(r.Span.Start, w.request.Span.Start), End: max(r.Span.End, w.request.Span.End)}
 		r.Generation, r.Floor, terms.Since = min(r.Generation, w.request.Generation), max(r.Floor, w.request.Floor), min(terms.Since, w.terms.Since)
 		terms.Checked, terms.Notes = max(terms.Checked, w.terms.Checked), terms.Notes || w.terms.Notes
+		if own := w.terms.Guard; own.Arrived != 0 && (terms.Guard.Arrived == 0 || own.After < terms.Guard.After) {
+			terms.Guard.After = own.After
+		}
 		terms.Guard.Arrived = max(terms.Guard.Arrived, w.terms.Guard.Arrived)
 		for _, table := range w.terms.Statuses {
 			if !slices.Contains(terms.Statuses, table) {

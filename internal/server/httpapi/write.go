@@ -40,6 +40,8 @@ const (
 	deferredHeader = "X-Shoal-Deferred"
 	// deadlineHeader has a backend.Deadline, or "?" for none. The reply then has stampHeader, from which to work out the next.
 	deadlineHeader, stampHeader = "X-Shoal-Deadline", "X-Shoal-Stamp"
+	// heldHeader has ingest.Post.HeldSince.
+	heldHeader = "X-Shoal-Held-Since"
 )
 
 // decoding is a body's text, and the memory to decode it.
@@ -154,7 +156,7 @@ func refusePost(w http.ResponseWriter, r *http.Request, status int, message stri
 
 func (a *api) write(w http.ResponseWriter, r *http.Request, p *post) *statusError {
 	var err error
-	if failed := p.readDeadline(w, r); failed != nil {
+	if failed := cmp.Or(p.readDeadline(w, r), p.readHeldSince(r)); failed != nil {
 		return failed
 	}
 	if p.Deadline == 0 && connOf(r).sinceInput() > defaultPatience {
@@ -217,6 +219,15 @@ func (p *post) readDeadline(w http.ResponseWriter, r *http.Request) *statusError
 	}
 	p.Deadline = backend.Deadline(stamp)
 	return p.checkDeadline(p.Snapshot.Stamp)
+}
+
+func (p *post) readHeldSince(r *http.Request) *statusError {
+	stamp, err := strconv.ParseUint(cmp.Or(r.Header.Get(heldHeader), "0"), 10, 64)
+	if err != nil {
+		return &statusError{http.StatusBadRequest, fmt.Errorf("%s must be a whole number, such as a reply's %s", heldHeader, stampHeader)}
+	}
+	p.HeldSince = topology.Stamp(stamp)
+	return nil
 }
 
 // checkDeadline fails if it is too late to begin saving the post.

@@ -15,6 +15,7 @@ import (
 	"shoal/internal/server/lineproto"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // Saver saves one node's posts.
@@ -63,6 +64,8 @@ type Post struct {
 	Arrival
 	Turn     backend.Turn
 	Deadline backend.Deadline
+	// HeldSince, unless it is 0, is the stamp since which its lines may have been saved by another post.
+	HeldSince topology.Stamp
 	// Connection is the one that it came by.
 	Connection backend.Sender
 	// Sender is the user or token, and Client its address.
@@ -84,7 +87,7 @@ func (p *Post) Author() backend.Author {
 
 // undated is WriteOptions.Undated. Nothing but a deadline tells a new post from one that a proxy has held back.
 func (p *Post) undated() int64 {
-	if p.Deadline != 0 {
+	if p.Deadline != 0 && p.HeldSince == 0 {
 		return 0
 	}
 	return p.Snapshot.Now
@@ -112,7 +115,7 @@ func (s *Saver) write(ctx context.Context, p *Post, pieces iter.Seq[*lineproto.B
 	// Gateways that flush together then queue behind each other, and not ahead of queries.
 	_ = p.Task.Enter() // If the sender has gone, the pieces end early.
 	var stream backend.ReadingStream
-	untimedBefore, options := p.Untimed, backend.WriteOptions{By: p.Author(), Since: p.Snapshot.Stamp, Undated: p.undated(), Turn: p.Turn, WithStatuses: true}
+	untimedBefore, options := p.Untimed, backend.WriteOptions{By: p.Author(), Since: p.Snapshot.Stamp, Undated: p.undated(), HeldSince: p.HeldSince, Turn: p.Turn, WithStatuses: true}
 	isKeptBySender := p.Forbidden || p.Deferred > 0
 	for piece := range pieces {
 		var rejections []backend.Rejection

@@ -8,7 +8,7 @@ import (
 // guarded is the kind byte of a Write, Commit or Decide that has a Guard. Its own kind byte follows, and then that. It needs version.V8.
 const guarded = 80
 
-// DeletedFor is for how many stamps after a sensor's last deletion a Guard keeps its deleted readings out. That is about ten minutes.
+// DeletedFor is for how many stamps after a sensor's last deletion a request of no known age brings none of its readings back. That is about ten minutes.
 const DeletedFor topology.Stamp = 600_000
 
 // Guard keeps a command that was held up on its way from doing harm. The zero value is none.
@@ -17,8 +17,9 @@ type Guard struct {
 	// all its devices, a Commit is Expired, and a Decide aborts a request that has no record.
 	Latest topology.Stamp
 	// Arrived, unless it is 0, is the cluster time at which a Write's request arrived, which may have been sent at any time before.
-	// The Write then skips the readings that may be copies of those deleted within DeletedFor.
+	// The Write then skips the readings that may be copies of deleted ones, if their sensor has had a deletion above the stamp After.
 	Arrived int64
+	After   topology.Stamp
 }
 
 // IsPast reports whether a command with some stamp comes too late.
@@ -29,7 +30,10 @@ func (g Guard) appendHead(dst []byte, kind byte) []byte {
 	if g == (Guard{}) {
 		return append(dst, formatVersion, kind)
 	}
-	return wire.AppendInt(wire.AppendUint(append(dst, formatVersion, guarded, kind), g.Latest), g.Arrived)
+	if dst = wire.AppendInt(wire.AppendUint(append(dst, formatVersion, guarded, kind), g.Latest), g.Arrived); g.Arrived != 0 {
+		dst = wire.AppendUint(dst, g.After)
+	}
+	return dst
 }
 
 // readHead undoes appendHead for a command that KindOf has taken.
@@ -37,7 +41,9 @@ func readHead(command []byte) (kind byte, g Guard, body wire.Reader) {
 	if body = wire.NewReader(command[2:]); command[1] != guarded {
 		return command[1], g, body
 	}
-	kind, g.Latest, g.Arrived = body.Byte(), topology.Stamp(body.Uint()), body.Int()
+	if kind, g.Latest, g.Arrived = body.Byte(), topology.Stamp(body.Uint()), body.Int(); g.Arrived != 0 {
+		g.After = topology.Stamp(body.Uint())
+	}
 	return kind, g, body
 }
 

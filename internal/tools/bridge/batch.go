@@ -36,6 +36,8 @@ type Delivery struct {
 	PacketID uint16
 	// IsKept is false if leaving it with the broker would save nothing more. IsOwed is false once its connection has ended.
 	IsKept, IsOwed bool
+	// IsResent says that the broker may have given it to a reader before.
+	IsResent bool
 	// doubtful, unless it is 0, is the time of its lines that may repeat another message's.
 	Doubtful int64
 	// Withdrawn, unless it is nil, is set once the message has passed to another reader.

@@ -75,6 +75,11 @@ type Poster struct {
 
 	// Confirm, if it is set, fails unless the broker still counts this reader as the holder of all that has not been withdrawn.
 	Confirm func(context.Context) error
+	// RoundTrip, if it is set, returns once the broker has answered on the connection that brought the messages. Any goroutine may call it.
+	RoundTrip func() error
+	tenure    tenure
+	// heldSince is the stamp since which the lines that wait may have been saved, or 0 before their first try.
+	heldSince topology.Stamp
 	// sending has the deliveries that are being saved, and openUntil is when the deadline passes of a try that has no answer.
 	sending   []Delivery
 	openUntil atomic.Pointer[time.Time]
@@ -192,7 +197,7 @@ func (p *Poster) request(ctx context.Context, method, path string, body []byte, 
 // findNode goes on to a node that takes an empty post, and reports whether there is one. A busy node does.
 func (p *Poster) findNode(ctx context.Context) bool {
 	for range p.URLs {
-		if r, err := p.send(ctx, http.MethodPost, writePath, nil, silenceTimeout, 0); err == nil && r.status == http.StatusNoContent {
+		if r, err := p.send(ctx, http.MethodPost, writePath, nil, silenceTimeout, dates{}); err == nil && r.status == http.StatusNoContent {
 			return true
 		}
 		p.node++
@@ -211,11 +216,11 @@ func (p *Poster) AwaitNode(ctx context.Context) bool {
 // try makes a request of one node. Readings get a deadline, so that a paused node does not save them after another has.
 func (p *Poster) try(ctx context.Context, method, path string, body []byte, timeout time.Duration) (*reply, error) {
 	if !strings.HasPrefix(path, writePath) || len(body) == 0 {
-		return p.send(ctx, method, path, body, timeout, 0)
+		return p.send(ctx, method, path, body, timeout, dates{})
 	}
 	deadline, err := p.fence.Deadline(ctx, timeout, func() (topology.Stamp, error) {
 		if p.stampedAt.IsZero() || p.stamp != 0 && time.Since(p.stampedAt) > stampLife {
-			if r, err := p.send(ctx, method, writePath, nil, timeout, 0); err != nil {
+			if r, err := p.send(ctx, method, writePath, nil, timeout, dates{}); err != nil {
 				return 0, err
 			} else if p.stampedAt.IsZero() {
 				return 0, r.err()
@@ -231,7 +236,7 @@ func (p *Poster) try(ctx context.Context, method, path string, body []byte, time
 		p.closeFence()
 		return nil, err
 	}
-	r, err := p.send(ctx, method, path, body, timeout, deadline)
+	r, err := p.send(ctx, method, path, body, timeout, dates{deadline, p.mayBeSavedSince(ctx)})
 	// A proxy may give up on a node that still has the post.
 	if failure, _ := errors.AsType[*net.OpError](err); failure != nil && failure.Op == "dial" || err == nil && (r.status < http.StatusInternalServerError || r.Code != "") {
 		p.closeFence()
@@ -244,7 +249,10 @@ func (p *Poster) closeFence() {
 	p.openUntil.Store(nil)
 }
 
-func (p *Poster) send(ctx context.Context, method, path string, body []byte, timeout time.Duration, deadline topology.Stamp) (*reply, error) {
+// dates are what a post says of its age. Either may be 0.
+type dates struct{ deadline, heldSince topology.Stamp }
+
+func (p *Poster) send(ctx context.Context, method, path string, body []byte, timeout time.Duration, dated dates) (*reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(p.URLs[p.node%len(p.URLs)], "/")+path, bytes.NewReader(body))
@@ -257,8 +265,11 @@ func (p *Poster) send(ctx context.Context, method, path string, body []byte, tim
 	if request.Header.Set("X-Shoal-Saved", "?"); p.Token != "" {
 		request.Header.Set("Authorization", "Token "+p.Token)
 	}
-	if request.Header.Set("X-Shoal-Deadline", "?"); deadline != 0 {
-		request.Header.Set("X-Shoal-Deadline", fmt.Sprint(deadline))
+	if request.Header.Set("X-Shoal-Deadline", "?"); dated.deadline != 0 {
+		request.Header.Set("X-Shoal-Deadline", fmt.Sprint(dated.deadline))
+	}
+	if dated.heldSince != 0 {
+		request.Header.Set("X-Shoal-Held-Since", fmt.Sprint(dated.heldSince))
 	}
 	sentAt := time.Now()
 	p.stamp, p.stampedAt = 0, time.Time{}
@@ -269,6 +280,7 @@ func (p *Poster) send(ctx context.Context, method, path string, body []byte, tim
 	defer response.Body.Close()
 	if stamp, err := strconv.ParseUint(response.Header.Get("X-Shoal-Stamp"), 10, 64); err == nil || strings.HasPrefix(path, writePath) && response.StatusCode <= http.StatusBadRequest {
 		p.stamp, p.stampedAt = topology.Stamp(stamp), sentAt
+		p.tenure.begin(p.stamp)
 	}
 	text, err := io.ReadAll(io.LimitReader(response.Body, postBytes))
 	r := &reply{status: response.StatusCode, text: text}

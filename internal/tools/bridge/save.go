@@ -61,6 +61,9 @@ func (p *Poster) Save(ctx context.Context, b *Batch) (saved []uint16, err error)
 		// The more there is to read again, the longer the node is spared.
 		Pause(ctx, RetryPause*time.Duration(waiting)/BatchBytes)
 	}
+	if len(p.Waiting.Lines) == 0 {
+		p.heldSince = 0
+	}
 	notes := Batch{Refused: b.Refused, Counts: b.Counts}
 	if len(notes.Refused) > 0 {
 		p.note(notes.Refused[0].Reason)

@@ -12,7 +12,7 @@ import (
 	"shoal/internal/tests/tier"
 )
 
-// This is a known issue, so the test is expected to fail. Each try of a post has a fresh deadline, whoever has the session by then.
+// Each try of a post has a fresh deadline, whoever has the session by then.
 func TestASessionsFormerHolderBringsNoReadingBack(t *testing.T) {
 	tier.Long(t)
 	r := newRig(t, "line", "#")
@@ -52,13 +52,5 @@ func TestASessionsFormerHolderBringsNoReadingBack(t *testing.T) {
 	isOpen.Store(true)
 	gateway.Send("p/l/d", "readings,plant=p,line=l,device=d b=1 1710324001000000000")
 	r.await("SELECT count(*)::text FROM readings WHERE sensor = 'b'", "1")
-	var back string
-	r.cluster.Eventually(func(ctx context.Context) (err error) {
-		back, err = r.query(ctx, "SELECT count(*)::text FROM readings WHERE sensor = 'a'")
-		return err
-	})
-	if back == "1" {
-		t.Skip("expected to fail: the deleted reading is back")
-	}
-	t.Error(nowPasses)
+	r.await(everything, "p/l/d a 0 late:9999", "p/l/d b 1 1")
 }
