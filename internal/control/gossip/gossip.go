@@ -31,7 +31,7 @@ type Member struct {
 	backend.NodeStatus
 	// LoadAge is how long ago the node reported its load, or Unheard.
 	LoadAge time.Duration
-	// DownFor is how long the node has been suspect, or 0.
+	// DownFor is how long the node has been suspect, or 0. It starts anew when many that fell silent with it begin to return.
 	DownFor time.Duration
 }
 
@@ -154,7 +154,7 @@ func (g *Gossip) memberLocked(now time.Duration, view *meta.View, node meta.Node
 		member.LoadAge = Unheard
 	}
 	if known.down {
-		member.Silent, member.DownFor = true, max(now-known.downAt, 1)
+		member.Silent, member.DownFor = true, known.downFor(now)
 	}
 	switch {
 	case node.State == meta.Removed:

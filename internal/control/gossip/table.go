@@ -54,6 +54,8 @@ type entry struct {
 	beatAt time.Duration
 	// heardAt is when beat last rose, or when this node began to watch.
 	heardAt, downAt time.Duration
+	// excusedAt, unless it is 0, is when its silence began to count anew.
+	excusedAt time.Duration
 	// accused says that this node raised the suspicion.
 	accused bool
 	// returnedAt is when the node last came back up, or 0.
@@ -132,8 +134,9 @@ func (t *table) setDown(now time.Duration, id topology.NodeID, down bool) {
 	}
 	e.down, e.rumouredUntil, t.upIn, t.chosenIn = down, 0, nil, nil
 	if i, _ := slices.BinarySearch(t.down, id); down {
-		e.downAt, t.down = now, slices.Insert(t.down, i, id)
+		e.downAt, e.excusedAt, t.down = now, 0, slices.Insert(t.down, i, id)
 	} else {
+		t.excuseFellows(now, e)
 		e.returnedAt, t.down = now, slices.Delete(t.down, i, i+1)
 	}
 }

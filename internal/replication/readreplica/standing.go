@@ -14,6 +14,8 @@ const (
 	standAgainAfter = 3 * time.Second
 	// maxRest bounds the pause after loading one.
 	maxRest = 2 * time.Second
+	// fullRest is the pause after a node has had no room for one.
+	fullRest = 500 * time.Millisecond
 	// rehomeInterval is how often a standing copy with another feeder than its own tries to return.
 	rehomeInterval = 10 * time.Second
 	// It does not while a report has hotReport reads, which would all wait for the search.
@@ -27,7 +29,7 @@ type Place interface {
 	Ranges() []*topology.Range
 	// Keeps reports whether the node should have a standing copy of a range.
 	Keeps(*topology.Range) bool
-	// HasRoom reports whether the node has memory and time for one more.
+	// HasRoom reports whether the node has memory and time for one more that nobody reads.
 	HasRoom() bool
 	// Feeders returns the nodes to follow a range through, best first.
 	Feeders(*topology.Range) []topology.NodeID
@@ -63,6 +65,17 @@ func (h *Host) UsePlace(place Place) {
 	})
 }
 
+// DropCopies ends all the node's read replicas.
+func (h *Host) DropCopies(reason string) {
+	h.post(func() {
+		for _, f := range h.feeds {
+			if f.readReplica != nil {
+				h.giveUp(f, reason)
+			}
+		}
+	})
+}
+
 func (h *Host) keeps(described *topology.Range) bool {
 	return h.place != nil && h.place.Keeps(described)
 }
@@ -85,7 +98,7 @@ func (h *Host) loadMissing() {
 	}
 	for len(h.missing) > 0 && h.loading == nil && h.now >= h.restUntil && h.config.Backlog() < urgentBacklog {
 		if !h.place.HasRoom() {
-			h.missing = nil
+			h.restUntil = h.now + fullRest
 			return
 		}
 		next := h.missing[0]
@@ -103,14 +116,15 @@ func (h *Host) loadMissing() {
 }
 
 // loadFor starts a standing copy out of turn, for another server that this one is to feed. It returns nil if that is not missing.
-func (h *Host) loadFor(id topology.RangeID) *feed {
-	i := slices.IndexFunc(h.missing, func(r *topology.Range) bool { return r.ID == id })
-	if i < 0 || !h.place.HasRoom() {
+// One that the other's readers wait for is loaded whatever the node's load.
+func (h *Host) loadFor(m *message) *feed {
+	i := slices.IndexFunc(h.missing, func(r *topology.Range) bool { return r.ID == m.rangeID })
+	if i < 0 || m.demand.Reads == 0 && !h.place.HasRoom() {
 		return nil
 	}
 	described := h.missing[i]
 	h.missing = slices.Delete(h.missing, i, i+1)
-	return h.follow(described, wish{})
+	return h.follow(described, wish{reads: float64(m.demand.Reads)})
 }
 
 // rehome takes a standing copy back to its own feeder, so that a node's entries share frames and stay in its zone.

@@ -32,7 +32,7 @@ func (h *Host) handleSubscriber(f *feed, m *message) {
 		f = h.addReplicaFeed(m.rangeID)
 	}
 	if f == nil && m.kind == kindSubscribe && m.urgent && m.index == 0 {
-		f = h.loadFor(m.rangeID)
+		f = h.loadFor(m)
 	}
 	if f != nil && f.readReplica == nil && (m.kind == kindStandby || m.index == 0 && m.hops == 0) {
 		f.usedAt = h.now
@@ -64,7 +64,7 @@ func (h *Host) subscribe(f *feed, m *message) {
 		if f.waiting = append(f.waiting, m); f.started() && h.wake(f, nudgeFor) {
 			h.report(f, false)
 		}
-	case f.readReplica == nil && !votes(f.head.Range, h.config.Node):
+	case f.readReplica == nil && (!votes(f.head.Range, h.config.Node) || m.urgent && m.index == 0 && h.isOutOfTouch(f)):
 		h.send(m.from, message{kind: kindGone, rangeID: f.id})
 	case m.index == 0 && m.hops == 0 && !h.worthCopying(f, m), h.now < f.tooLargeUntil:
 		h.send(m.from, message{kind: kindDecline, rangeID: f.id, flag: h.now < f.tooLargeUntil})
@@ -85,6 +85,12 @@ func (h *Host) subscribe(f *feed, m *message) {
 		f.waiting = append(f.waiting, m)
 		h.export(f)
 	}
+}
+
+// isOutOfTouch reports whether a replica may be far behind its range, as one is whose zone has just returned. A copy of it would have to be loaded again.
+func (h *Host) isOutOfTouch(f *feed) bool {
+	local := h.config.Replicas.LookupID(f.id)
+	return local == nil || local.Leader() == 0 || local.Stranded() || local.Lagging()
 }
 
 func (h *Host) addChild(f *feed, node topology.NodeID, stands bool) *child {

@@ -34,6 +34,14 @@ func (v *View) stands(local *replica.Local) bool {
 	return !isMember && v.keeps(local.Range.Span.Start)
 }
 
+// passesOn reports whether a read goes to a server that finds the range itself. Otherwise the voters of a hot range would get the reads
+// of all other shares' servers until its own have loaded. A read that was passed on twice goes no further, whatever the tables say.
+func (v *View) passesOn(r *Read) bool {
+	routes := &v.servers.Load().routes
+	share := routes.Shares.Of(r.key())
+	return share < len(routes.Loading) && routes.Loading[share] && !r.Direct && r.Query.Depth < 2
+}
+
 // holder returns the server whose copy a read should ask, or 0 if it should ask the replicas.
 // It is hedged only among those, or a hundred nodes' hedges would bury the voters that the copies wait for.
 func (v *View) holder(r *Read) topology.NodeID {
@@ -42,15 +50,17 @@ func (v *View) holder(r *Read) topology.NodeID {
 		return 0
 	}
 	var prompt, avoided topology.NodeID
-	usable := 0
+	usable, prompts := 0, uint64(0)
+	// A server that lacks a range of its own share may have all of a hot spot's reads to pass on, so it spreads them.
+	spreads := r.Forwarded && v.keeps(r.key())
 	for i, holder := range v.holders(r.key()) {
 		if v.lacks(described, i, r.Now) || !v.mayRead(r, holder) {
 			continue
 		}
 		if usable++; v.Peers.Of(holder).Avoided(r.Now) || v.Peers.Full(holder, r.Now, false) {
 			avoided = cmp.Or(avoided, holder)
-		} else {
-			prompt = cmp.Or(prompt, holder)
+		} else if prompts++; prompt == 0 || spreads && v.Random()%prompts == prompts-1 {
+			prompt = holder
 		}
 	}
 	if usable > 0 {

@@ -168,7 +168,7 @@ func (d *direct) nearest(r *Read, local *replica.Local) (choice Choice) {
 	}
 	if choice.Node == 0 {
 		if choice.Node = d.holder(r); choice.Node != 0 {
-			return Choice{Node: choice.Node, Full: choice.Full}
+			return Choice{Node: choice.Node, Full: choice.Full, Forward: d.passesOn(r)}
 		}
 	}
 	d.cheapest(r, &choice, choice.Node, spread, limit)
@@ -237,6 +237,10 @@ func (d *direct) HoldsBack(r *Read) bool {
 	if !d.oneOfMany(r) || r.Query.Heavy || r.Hedges > 0 || r.Troubled || r.heldSince != 0 && r.Now-r.heldSince >= maxHold {
 		return false
 	}
+	if d.passesOn(r) {
+		// The server that gets it does.
+		return false
+	}
 	if d.Range(r.Plan.Next.Entry.Range).pacer.admit(r.Now, d.lateAfter()+d.Work(r.Query.Fragment).Get(), r.heldSince != 0) {
 		return false
 	}
@@ -245,10 +249,13 @@ func (d *direct) HoldsBack(r *Read) bool {
 	return true
 }
 
-// Crowded asks for a copy of the range, once for a read.
+// Crowded asks for a copy of the range, once for a read. A server that is catching up with others goes by its reads alone:
+// in an overload all ranges are late, and loading the cool ones would deepen it.
 func (d *direct) Crowded(r *Read, key keys.Key) {
 	if entry, found := d.Directory.Lookup(key); found && !r.askedCopy && d.Copies.Lookup(key) == nil {
-		r.add(Errand{Kind: NeedCopy, Range: entry.Range})
+		if !d.keeps(key) || len(d.holders(key)) == 0 {
+			r.add(Errand{Kind: NeedCopy, Range: entry.Range})
+		}
 		if r.askedCopy = true; d.oneOfMany(r) {
 			r.AwaitCopy = maxHold
 		}

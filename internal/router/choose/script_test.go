@@ -23,8 +23,8 @@ import (
 //
 //	range at=a voters=(2,3,4) [leader=2]      the directory learns of a range, and a voter has its replica
 //	copy at=a [behind]                        the node's copy has closed the stamp of reads, or has not
-//	node [backlog=D] [zone=(2,3)] [large] [pinned]
-//	routes [servers=(2,3)] [holders=(5,6,7)] [keeps] [from=c later=(7,8)]   the keys from c have the later servers
+//	node [backlog=D] [zone=(2,3)] [large] [pinned] [chance=N]
+//	routes [servers=(2,3)] [holders=(5,6,7)] [loading] [keeps] [from=c later=(7,8)]   the keys from c have the later servers
 //	peer id=(2,3) [heard] [delay=D] [echo=D] [avoided] [suspected] [probed] [full] [lacks=a] [waited=a]
 //	peer id=(2,3) [fallback=a] [late=a] [served=a]   a read has fallen back on it, waited in vain, or been served
 //	refuse id=2 at=a [absent=stranded|none] [code=58000]
@@ -38,7 +38,7 @@ func TestScripts(t *testing.T) {
 		s := &scene{now: time.Minute, copies: map[keys.Key]*replica.Local{}}
 		s.View = New(Config{
 			Node: 1, Peers: peers.New(1), Directory: directory.New(nil), Copies: s, FanOut: 3,
-			Backlog: func() time.Duration { return s.backlog }, Random: func() uint64 { return 0 }, OwnReplicas: func() bool { return s.isPinned },
+			Backlog: func() time.Duration { return s.backlog }, Random: func() uint64 { return s.chance }, OwnReplicas: func() bool { return s.isPinned },
 		})
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			s.t, s.d = t, d
@@ -57,6 +57,7 @@ type scene struct {
 	now, backlog time.Duration
 	copies       map[keys.Key]*replica.Local
 	isPinned     bool
+	chance       uint64
 
 	t   *testing.T
 	d   *datadriven.TestData
@@ -120,6 +121,7 @@ func (s *scene) run() {
 			s.Near = func(node topology.NodeID) bool { return slices.Contains(zone, node) }
 		}
 		s.Large.Store(has("large"))
+		s.chance = arg[uint64](s, "chance")
 	case "routes":
 		s.route()
 	case "peer":
@@ -155,7 +157,7 @@ func (s *scene) run() {
 
 func (s *scene) route() {
 	keeps := s.d.HasArg("keeps")
-	routes := Routes{Keeps: func(int) bool { return keeps }, Crowd: 10}
+	routes := Routes{Keeps: func(int) bool { return keeps }, Crowd: 10, Loading: []bool{s.d.HasArg("loading")}}
 	if s.d.HasArg("servers") {
 		routes.Servers = [][]topology.NodeID{s.nodes("servers")}
 	}

@@ -28,6 +28,8 @@ type Routes struct {
 	Servers [][]topology.NodeID
 	// Holders has, for each share, those whose copies the node reads when it routes a request. It is nil if there are no standing copies.
 	Holders [][]topology.NodeID
+	// Loading says of each share that its Holders may still lack their copies, and so are asked to pass a read on.
+	Loading []bool
 	// Keeps says which shares the node keeps copies of, and Crowd is how many nodes of the cluster do so for each.
 	Keeps func(share int) bool
 	Crowd int

@@ -87,7 +87,7 @@ func (k *roleKeeper) plan() {
 		plan = plan.Alone()
 	}
 	state := &roleState{Plan: plan}
-	if place := n.useShare(plan, live); place != nil {
+	if place := n.useShare(plan, live); place != nil && !plan.Rests {
 		progress := place.progress()
 		state.ready, state.wantedShares = progress.Ready(plan.Own, last.ready), n.memoryForCopies().Shares(plan.Own.Of, progress)
 	}

@@ -14,6 +14,8 @@ import (
 type standingPlace struct {
 	roles.Place
 	node *Node
+	// rests is that of the Plan.
+	rests bool
 }
 
 func (p *standingPlace) Ranges() (ranges []*topology.Range) {
@@ -26,6 +28,9 @@ func (p *standingPlace) Ranges() (ranges []*topology.Range) {
 }
 
 func (p *standingPlace) HasRoom() bool {
+	if p.rests {
+		return false
+	}
 	if p.node.config.StandingShares > 0 {
 		return p.node.memoryForCopies().MayLoad(0)
 	}
@@ -65,7 +70,10 @@ func (n *Node) useShare(plan roles.Plan, live []topology.NodeID) *standingPlace 
 		}
 		return nil
 	}
-	place := &standingPlace{roles.Place{Self: n.ID(), Shares: plan.Shares, Own: plan.Own, Team: plan.Team, Live: live, Distance: n.distance}, n}
+	place := &standingPlace{roles.Place{Self: n.ID(), Shares: plan.Shares, Own: plan.Own, Team: plan.Team, Live: live, Distance: n.distance}, n, plan.Rests}
+	if plan.Stale {
+		n.readReplicas.DropCopies("the node is cut off")
+	}
 	for _, local := range n.readReplicas.Copies() {
 		n.directory.Learn(local.Range, 0)
 	}
@@ -78,7 +86,7 @@ func (n *Node) useShare(plan roles.Plan, live []topology.NodeID) *standingPlace 
 func (n *Node) listRanges(ctx context.Context) {
 	for pause := planInterval; wait.Tick(ctx, pause); {
 		pause = planInterval
-		if place := n.standing.Load(); place != nil {
+		if place := n.standing.Load(); place != nil && !place.rests {
 			_ = n.directory.Refresh(ctx, keys.Span{Start: keys.Min, End: keys.Max}) // The copies stay as they are.
 			pause = place.ListPause(len(place.Ranges()))
 		}

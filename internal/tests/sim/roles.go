@@ -32,7 +32,7 @@ func (c *simulation) chooseHubs() {
 			p.feeders = others[:count]
 			p.routes.Shares = topology.Shares{{Start: deviceKey(int(others[0]) % deviceCount), Nth: 1}}
 			p.routes.Servers = [][]topology.NodeID{p.feeders, others[len(others)-count:]}
-			p.routes.Holders = p.routes.Servers
+			p.routes.Holders, p.routes.Loading = p.routes.Servers, []bool{others[0]%2 == 0, others[0]%3 == 0}
 		}
 		if usual := min(count, 2); c.setup.timetables {
 			s.Post(func() { s.useTimetables(p.feeders) })
@@ -70,10 +70,11 @@ type place struct {
 	routes  choose.Routes
 	feeders []topology.NodeID
 	every   topology.RangeID
+	rests   bool
 }
 
 func (p *place) Keeps(r *topology.Range) bool              { return p.every > 0 && r.ID%p.every == 0 }
-func (p *place) HasRoom() bool                             { return true }
+func (p *place) HasRoom() bool                             { return !p.rests }
 func (p *place) Feeders(*topology.Range) []topology.NodeID { return p.feeders }
 
 func (p *place) Ranges() (ranges []*topology.Range) {

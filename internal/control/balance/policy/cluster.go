@@ -41,6 +41,8 @@ type Cluster struct {
 	inUse map[string]bool
 	// outage means that the pool has lost so many nodes, as with a zone, that its cells say nothing of where data belongs.
 	outage bool
+	// loading is that of isLoading.
+	loading bool
 	// cpu and work are means over the part of the pool that is in use. weight is what each
 	// node would hold if all data were on as few as it needs.
 	cpu, work, weight float64
@@ -87,6 +89,7 @@ func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
 		c.inUse[node.Machine] = c.inUse[node.Machine] || node.Keeper || node.Hub || node.Replicas > 0
 	}
 	c.outage = c.cells != nil && countSilent(nodes, c.live) > max(len(c.live)/outageShare, 2)
+	c.loading = isLoading(c.live)
 	ranges, holders, forData := 0, 0.0, float64(len(c.core))
 	for _, node := range c.live {
 		ranges += node.Leaders

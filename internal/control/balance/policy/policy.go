@@ -128,7 +128,7 @@ func voters(r *topology.Range) []topology.NodeID {
 type Planner struct {
 	random *rand.Rand
 	// Each is the last time at which its condition was false.
-	hotSince, coolSince, crowdedSince, starvedSince time.Duration
+	hotSince, coolSince, crowdedSince, starvedSince, loadingSince time.Duration
 	// survivors is how many nodes were live at the last tick, if that was in an outage.
 	survivors int
 	// returnedAt is when one of the others last came back, or 0.
@@ -155,7 +155,7 @@ func (g *growth) observe(now time.Duration, size float64) {
 
 // NewPlanner starts to plan for a range. Times count from any fixed moment.
 func NewPlanner(now time.Duration, random *rand.Rand) *Planner {
-	return &Planner{random: random, hotSince: now, coolSince: now, crowdedSince: now, starvedSince: now, leadingSince: now, weighFrom: now + handOverWait}
+	return &Planner{random: random, hotSince: now, coolSince: now, crowdedSince: now, starvedSince: now, loadingSince: now, leadingSince: now, weighFrom: now + handOverWait}
 }
 
 // Piece returns the planner of a piece of the range. It remembers for how long the
@@ -202,6 +202,9 @@ func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
 	}
 	if p.survivors = 0; c.outage {
 		p.survivors = len(c.live)
+	}
+	if !c.loading {
+		p.loadingSince = now
 	}
 	p.clusterGrowth.observe(now, c.weight)
 	p.growth.observe(now, float64(r.Sensors))
@@ -251,6 +254,8 @@ func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	case c.overfull(r):
 		// The members of such a range may well lag until it has left them.
 		rules = append(rules, p.moveHome, p.moveForWeight, p.moveForZones, p.moveForLoad)
+	case r.CaughtUp && p.awaitsCopies(now, c):
+		rules = append(rules, p.leadFromPromptest, p.moveForRelief)
 	case r.CaughtUp:
 		rules = append(rules, p.moveHome, p.leadFromPromptest, p.moveForRelief, p.moveOffStarved, p.moveForLoad, p.moveForWeight, p.moveToPool, p.moveLeader)
 	}

@@ -91,8 +91,8 @@ func (d *Dealer) Deal(now time.Duration, facts Facts, former *topology.Roles) *t
 		if i := slices.IndexFunc(former.Teams, func(t topology.Team) bool { return t.Zone == z.name }); i >= 0 {
 			team = former.Teams[i]
 		}
-		// A zone that is cut off finds its team as it left it.
-		if lists := max(shares, 1); len(z.live()) >= lists+usualRelays && (!z.isLost() || len(team.Servers) != lists) {
+		// A zone that is cut off finds its team as it left it, though news of its nodes comes over some seconds.
+		if lists := max(shares, 1); len(z.live()) >= lists+usualRelays && (!z.isLost() && !z.isInDoubt() || len(team.Servers) != lists) {
 			team = d.dealTeam(now, z, team, shares, shares != before)
 		}
 		if len(team.Servers) == max(shares, 1) {

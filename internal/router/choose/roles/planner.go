@@ -20,8 +20,7 @@ const (
 	busyRate = 500
 	// A node knows up to perShare servers of each share.
 	perShare = 5
-	// A server that is cut off drops its copies, as they could only keep readers waiting once it is back.
-	// It loads them again after restAfterReturn, when its zone's voters have caught up.
+	// A server that was cut off loads the copies that nobody reads after restAfterReturn, when its zone's voters have caught up.
 	restAfterReturn = 10 * time.Second
 )
 
@@ -71,6 +70,9 @@ type Plan struct {
 	// Own is the share that the node should keep copies of, if any, and Team has the zone's servers of that.
 	Own  backend.Share
 	Team []topology.NodeID
+	// Stale says that the server has just found itself cut off. Its copies could only keep readers waiting once it is back.
+	// While it Rests, it loads only those that are being read.
+	Stale, Rests bool
 	// Large says that the cluster has servers.
 	Large             bool
 	IsServer, IsRelay bool
@@ -94,11 +96,11 @@ type Planner struct {
 	measuredAt time.Duration
 	routing    float64
 	// cost is what a request took, besides its scan, when the server last loaded no copy.
-	cost           time.Duration
-	busy, isServer bool
+	cost                   time.Duration
+	busy, isServer, cutOff bool
 	// turn is the node's place in its zone, by the order of joining. It is 0 until it is known.
 	turn int
-	// The node says that it is slow until slowUntil, and keeps no copies before restUntil.
+	// The node says that it is slow until slowUntil, and rests before restUntil.
 	slowUntil, restUntil time.Duration
 }
 
@@ -114,11 +116,12 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 	if v.cutOff {
 		p.restUntil = now + restAfterReturn
 	}
+	plan.Stale, plan.Rests, p.cutOff = v.cutOff && !p.cutOff, now < p.restUntil, v.cutOff
 	seat := p.turn
 	for nth, servers := range v.own.Servers {
 		if i := slices.Index(servers, p.Self); i >= 0 {
 			plan.IsServer, seat = true, i*len(v.own.Servers)+nth
-			if plan.Shares != nil && now >= p.restUntil {
+			if plan.Shares != nil {
 				plan.Own, plan.Team = backend.Share{Nth: nth, Of: len(v.own.Servers)}, servers
 			}
 		}

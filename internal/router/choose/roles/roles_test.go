@@ -140,7 +140,7 @@ func TestSpareSmallMachinesServeSharesBeforeAnyoneReads(t *testing.T) {
 		nodes, cores int
 		sensors      int64
 		shares, each int
-	}{{2000, 1, 2_400_000, 6, 24}, {180, 1, 720_000, 2, 14}, {200, 4, 420_000, 1, 6}, {60, 1, 420_000, 0, 6}, {200, 16, 420_000, 0, 3}} {
+	}{{2000, 1, 2_400_000, 6, 36}, {180, 1, 720_000, 2, 14}, {200, 4, 420_000, 1, 9}, {60, 1, 420_000, 0, 6}, {200, 16, 420_000, 0, 3}} {
 		c := newCrowd(want.nodes, want.cores).store(want.sensors)
 		table, machines := c.deal(), map[string]bool{}
 		for _, team := range table.Teams {
@@ -190,7 +190,7 @@ func TestNodesSpreadEvenlyOverServersAndOverTheirStandIns(t *testing.T) {
 			pairs[[2]topology.NodeID(order)]++
 		}
 	}
-	if len(firsts) != 3*3*hotCores {
+	if len(firsts) != 3*3*hotCores*3/2 {
 		t.Errorf("%d servers are asked first", len(firsts))
 	}
 	for pair, count := range pairs {
@@ -271,34 +271,6 @@ func TestRangesChangeSharesAFewAtATimeAndOnlyOnceTheirNewServersHaveHadTimeToLoa
 		if at := before.At(keys.Key(fmt.Sprintf("%04d", i))); at.Nth != (i%c.cells+1)%3 || at.Next != at.Nth {
 			t.Errorf("range %d ended in %v", i, at)
 		}
-	}
-}
-
-func TestAZoneThatIsLoadingItsCopiesReadsThoseOfOthers(t *testing.T) {
-	c := newCrowd(600, 1).store(420_000)
-	teams := c.deal().Teams
-	firstZone := func() string { return c.node(c.plans()[1].Servers[0][0]).Zone }
-	if firstZone() != "z0" || c.plans()[1].Holders[0] != nil {
-		t.Error("a node did not keep to its zone while no server had copies")
-	}
-	c.load(teams[1], true)
-	for i, id := range teams[0].Servers[0] {
-		if ownIsReady := 2*i >= hotCores; ownIsReady != (firstZone() == "z0") {
-			t.Errorf("with %d of its own servers ready, a node asks %s", i, firstZone())
-		}
-		c.node(id).Standing = backend.Share{Of: 1}
-	}
-}
-
-func TestAServerThatWasCutOffRestsBeforeItLoads(t *testing.T) {
-	c := newCrowd(600, 1).store(420_000)
-	teams := c.deal().Teams
-	c.load(teams[0], true)
-	p, whole := Planner{Self: teams[2].Servers[0][0]}, c.known()
-	c.set(backend.NodeSuspect, func(node *backend.NodeStatus) bool { return node.Zone != "z2" })
-	away, back, later := p.Plan(time.Second, c.known(), Traffic{}), p.Plan(2*time.Second, whole, Traffic{}), p.Plan(time.Second+restAfterReturn, whole, Traffic{})
-	if away.Own.Of > 0 || len(away.Holders[0]) == 0 || back.Own.Of > 0 || later.Own.Of != 1 {
-		t.Errorf("its plans were %+v, %+v and %+v", away, back, later)
 	}
 }
 

@@ -14,7 +14,7 @@ const (
 	usualShare, multicoreShare = 0.28, 0.5
 	// Servers of one core take at most mostServerCores of the spare ones for the sake of load.
 	mostServerCores = 0.8
-	// hotCores carry a sudden hot spot. Each share gets so many in each zone, if the range's own voters have fewer.
+	// hotCores carry a sudden hot spot. Each share gets so many in each zone, if the range's own voters have fewer, and more for the loss of another zone.
 	hotCores = 24
 	// Fewer than leastCopies in a zone would carry a hot spot no better than the voters.
 	leastCopies = 2
@@ -74,11 +74,21 @@ func (z *zone) serversForLoad() int {
 // serversOfShare is the number with which each of some shares of so many sensors meets a hot spot, as far as spare machines go.
 // Where those are few, a machine's nodes serve different shares, so that any hot spot has more cores.
 func (z *zone) serversOfShare(shares int, sensors int64) int {
-	wanted, spare := int(math.Ceil(hotCores/z.cores)), z.spareMachines()
+	wanted, spare := z.hotServers(), z.spareMachines()
 	affordable := overfullShare * standingSensorsPerCore * z.machineCores * float64(shares) / float64(max(sensors, 1))
 	perMachine := max(min(len(z.members)/len(z.machines), shares, int(affordable)), 1)
 	machines := spare - z.relaysFor(z.askers(min(spare*perMachine, wanted*shares)))
 	return min(wanted, machines*perMachine/shares)
+}
+
+// hotServers is the number of a share with which the zone still has hotCores for its own part of a hot spot, beside its part of a lost zone's.
+// No cluster outlives a zone that has half of its nodes.
+func (z *zone) hotServers() int {
+	cores := float64(hotCores)
+	if zones := math.Round(1 / z.fraction); zones > 2 {
+		cores *= zones / (zones - 1)
+	}
+	return int(math.Ceil(cores / z.cores))
 }
 
 // askers counts some servers with copies by what they ask of the relays. A machine's further ones have less to do, and so have those of all shares but the hot one.

@@ -22,37 +22,58 @@ type vantage struct {
 // isUp trusts no suspicion of a node that is cut off, since clients come back to a zone sooner than gossip does.
 func (v *vantage) isUp(id topology.NodeID) bool { return v.cutOff || v.isLive(id) }
 
-// route fills in the servers and holders of each share.
+// route fills in the servers and holders of each share. A team takes its own zone's requests whether or not it has its copies:
+// its servers then load what is hot at once, and the few that have loaded first are not buried by all nodes.
 func (v *vantage) route(plan *Plan) {
-	shares := len(v.own.Servers)
-	for nth := range shares {
-		share := backend.Share{Nth: nth, Of: shares}
-		var holders []topology.NodeID
-		if plan.Shares != nil {
-			// The few that have loaded first would be buried, if all nodes turned to them.
-			holders = v.order(nth, true, func(id topology.NodeID) bool { return v.isUp(id) && v.Load(id).Standing == share })
-			plan.Holders = append(plan.Holders, holders)
+	for nth := range v.own.Servers {
+		servers := v.order(nth, v.turn, v.isUp)
+		if plan.Servers = append(plan.Servers, servers); plan.Shares == nil {
+			continue
 		}
-		if len(holders) == 0 {
-			holders = v.order(nth, false, v.isUp)
+		share := backend.Share{Nth: nth, Of: len(v.own.Servers)}
+		holders, loading := servers, share != plan.Own && !v.isReady(v.own, share)
+		if !loading {
+			holders = v.holders(share)
 		}
-		plan.Servers = append(plan.Servers, holders)
+		plan.Holders, plan.Loading = append(plan.Holders, holders), append(plan.Loading, loading)
 	}
 	if own := plan.Own; own.Of > 0 {
 		plan.Keeps, plan.Crowd = func(nth int) bool { return nth == own.Nth }, len(v.own.Servers[own.Nth])*len(v.Table.Teams)
 	}
 }
 
-// order returns some of a share's usable servers: two of the node's own team, and then one of each other in turn with more of its own.
-// With byHalves, a team counts only if half its servers of the share are usable.
-func (v *vantage) order(share int, byHalves bool, usable func(topology.NodeID) bool) []topology.NodeID {
-	of := func(team topology.Team, turn int) []topology.NodeID {
-		if byHalves && 2*count(team.Servers[share], usable) < count(team.Servers[share], v.isUp) {
-			return nil
+func (v *vantage) holds(id topology.NodeID, share backend.Share) bool {
+	return v.isUp(id) && v.Load(id).Standing == share
+}
+
+// isReady reports whether half of a team's servers of a share have their copies.
+func (v *vantage) isReady(team topology.Team, share backend.Share) bool {
+	servers := team.Servers[share.Nth]
+	return 2*count(servers, func(id topology.NodeID) bool { return v.holds(id, share) }) >= count(servers, v.isUp)
+}
+
+// holders returns some of the servers that have a share's copies, from the teams that are ready.
+func (v *vantage) holders(share backend.Share) []topology.NodeID {
+	var ready []topology.NodeID
+	for _, team := range v.Table.Teams {
+		if v.isReady(team, share) {
+			ready = append(ready, team.Servers[share.Nth]...)
 		}
+	}
+	// A server that lacks a hot range passes on all its reads of that, so those of one team must not meet at the same holders.
+	turn := v.turn
+	if seat := slices.Index(v.own.Servers[share.Nth], v.self.ID); seat >= 0 {
+		turn = seat * max(len(v.others), 1)
+	}
+	return v.order(share.Nth, turn, func(id topology.NodeID) bool { return v.holds(id, share) && slices.Contains(ready, id) })
+}
+
+// order returns some of a share's usable servers: two of the node's own team, and then one of each other in turn with more of its own.
+func (v *vantage) order(share, turn int, usable func(topology.NodeID) bool) []topology.NodeID {
+	of := func(team topology.Team, turn int) []topology.NodeID {
 		return v.inTurn(team.Servers[share], turn, perShare, usable)
 	}
-	near := of(v.own, v.turn)
+	near := of(v.own, turn)
 	// One on the node's machine saves packets.
 	if i := slices.IndexFunc(v.own.Servers[share], func(id topology.NodeID) bool { return v.Node(id).Machine == v.self.Machine }); i >= 0 && len(near) > 0 {
 		if id := v.own.Servers[share][i]; id != v.self.ID && usable(id) {
@@ -62,7 +83,7 @@ func (v *vantage) order(share int, byHalves bool, usable func(topology.NodeID) b
 	first := min(len(near), 2)
 	order, rest := near[:first:first], [][]topology.NodeID{near[first:]}
 	for i, team := range v.others {
-		rest = slices.Insert(rest, min(2*i, len(rest)), of(team, v.turn/len(v.others)))
+		rest = slices.Insert(rest, min(2*i, len(rest)), of(team, turn/len(v.others)))
 	}
 	for depth := range perShare {
 		for _, list := range rest {

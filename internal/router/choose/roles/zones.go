@@ -116,6 +116,18 @@ func (z *zone) live() (nodes []topology.Node) {
 // isLost reports whether half its members are down.
 func (z *zone) isLost() bool { return 2*len(z.live()) <= len(z.members) }
 
+// isInDoubt reports whether many of its members are suspect, as while it is being lost or returns. That ends within --dead-after.
+func (z *zone) isInDoubt() bool {
+	const few, oneIn = 2, 8
+	suspects := 0
+	for _, node := range z.members {
+		if node.State == backend.NodeSuspect {
+			suspects++
+		}
+	}
+	return suspects > max(few, len(z.members)/oneIn)
+}
+
 func (z *zone) spareMachines() (count int) {
 	for _, spare := range z.machines {
 		if spare {
