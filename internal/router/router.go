@@ -7,6 +7,7 @@
 //	choose     says which node to ask, from what peers and directory remember
 //	gather     gets each key served once, and repeats what did not get through
 //	serve      answers reads and proposes commands at the local replicas
+//	offers     says when the large commands of other nodes may come
 //	forward    passes on those that another node leaves to this one
 //	admission  decides what a node takes on
 //	deadline, protocol, tiling and sched are what those share
@@ -138,7 +139,8 @@ func New(config Config) *Router {
 	})
 	r.gatherer = gather.New(r.view, gather.Config{
 		Scheduler: config.Scheduler, Sender: sender, Admission: r.admission, Copier: config.Copies, Nodes: config.Nodes,
-		Expedite: config.Clock.Expedite, Reached: func(reading clock.Reading) { r.NoteReached(reading) },
+		NeedsRoom: func(length int) bool { return r.server.NeedsRoom(length) },
+		Expedite:  config.Clock.Expedite, Reached: func(reading clock.Reading) { r.NoteReached(reading) },
 		ServeInline: func(ctx context.Context, asked *protocol.Query, pieces []protocol.Piece, use func(*protocol.ReadReply) error) error {
 			return r.server.ServeInline(ctx, asked, pieces, use)
 		},
@@ -208,6 +210,8 @@ func (r *Router) Receive(from topology.NodeID, message []byte) {
 	case in.Err() != nil:
 	case kind == protocol.KindReply:
 		r.gatherer.ReceiveReply(from, id, bytes.Clone(body))
+	case kind == protocol.KindInvite:
+		r.gatherer.ReceiveInvite(from, id)
 	case kind == protocol.KindAlive:
 		r.gatherer.ReceiveAlive(from, id, body)
 	default:

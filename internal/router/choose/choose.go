@@ -50,8 +50,9 @@ type Chooser interface {
 	PickLeader(r *Request, key keys.Key, entry directory.Entry) Choice
 	// Detours reports whether a node that has sent a command back, with some hints, should get it again to pass it on.
 	Detours(r *Request, node topology.NodeID, hints []protocol.Hint) bool
-	// Watch gathers evidence about a range in which a command has waited for so long. It reports whether most voters are silent.
-	Watch(r *Request, key keys.Key, waited time.Duration) bool
+	// Watch gathers evidence about a range in which a command has waited for so long, from the members that have been quiet for so long.
+	// It reports whether most voters are silent.
+	Watch(r *Request, key keys.Key, waited, quiet time.Duration) bool
 }
 
 // Terms say how to wait for the nodes that a Chooser picks.
@@ -77,6 +78,8 @@ type Request struct {
 	Troubled bool
 	// CutOff means that a node which was to pass it on has heard from nobody.
 	CutOff bool
+	// Offers means that a command is only offered to a node that has long been quiet.
+	Offers bool
 	Hedges int
 	Tried  Tried
 
@@ -163,16 +166,6 @@ func (t Tried) Remove(node topology.NodeID, spans ...keys.Span) {
 	for i := 0; i < len(spans) && t.of(node) != nil; i++ {
 		t.of(node).Remove(spans[i])
 	}
-}
-
-// Any reports whether some node has been asked for key.
-func (t Tried) Any(key keys.Key) bool {
-	for i := range t {
-		if t[i].Keys.Contains(key) {
-			return true
-		}
-	}
-	return false
 }
 
 func (t Tried) has(node topology.NodeID, key keys.Key) bool {

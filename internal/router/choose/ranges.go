@@ -23,7 +23,6 @@ type RangeNote struct {
 	onDemand     atomic.Bool
 	pacer        pacer
 	fallbacks    fallbacks
-	rebuffs      rebuffs
 	absentees    absentees
 	historyReads historyHeat
 }

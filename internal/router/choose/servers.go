@@ -132,4 +132,4 @@ func (*servers) HoldsBack(*Read) bool                                    { retur
 func (*servers) Crowded(*Read, keys.Key)                                 {}
 func (*servers) Regroup(*Read)                                           {}
 func (*servers) Detours(*Request, topology.NodeID, []protocol.Hint) bool { return false }
-func (*servers) Watch(*Request, keys.Key, time.Duration) bool            { return false }
+func (*servers) Watch(_ *Request, _ keys.Key, _, _ time.Duration) bool   { return false }

@@ -27,7 +27,7 @@ func (d *direct) PickLeader(r *Request, key keys.Key, entry directory.Entry) Cho
 	}
 	// A command that is sent to a dead node leaves its outcome unknown, so this is wary.
 	usable := func(node topology.NodeID) bool {
-		return node != 0 && d.mayAsk(r, node, key, true)
+		return node != 0 && d.mayAsk(r, node, key, !r.Offers)
 	}
 	if leader := entry.Leader(); usable(leader) {
 		return Choice{Node: leader, Forward: leader == r.detour}
@@ -58,13 +58,13 @@ func (d *direct) Detours(r *Request, node topology.NodeID, hints []protocol.Hint
 // Watch probes the quiet members. Only a second of silence shows that a majority is missing, and a request that began to
 // listen after its wait would end before it knew. After a long wait it also asks the voters whether they
 // hear each other, since their leader may have been paused, and not know yet.
-func (d *direct) Watch(r *Request, key keys.Key, waited time.Duration) bool {
+func (d *direct) Watch(r *Request, key keys.Key, waited, quiet time.Duration) bool {
 	entry, found := d.Directory.Lookup(key)
 	if !found {
 		return false
 	}
 	for _, member := range entry.Range.Replicas {
-		if seen := d.Peers.Of(member.Node); member.Node != d.Node && seen.Heard <= r.Now-deadline.ElectionTime && seen.ProbeDue(r.Now) {
+		if seen := d.Peers.Of(member.Node); member.Node != d.Node && seen.Heard <= r.Now-quiet && seen.ProbeDue(r.Now) {
 			d.probe(r, member.Node, keys.Span{})
 		}
 	}

@@ -53,6 +53,11 @@ type call struct {
 	forward bool
 	// large means that the request took the bulk lane.
 	large bool
+	// room is the length of a command that needs that at its node. offer is nil once it has been sent.
+	room  int
+	offer *offer
+	// resumes means that a false alarm is not to cost the call its place, or have its bytes sent again.
+	resumes bool
 	// long means that the node has worked on it for LongWork.
 	long bool
 
@@ -90,6 +95,10 @@ func (e *fetch) receive(work job) error {
 			if !inTransit && !answered.stalled {
 				e.stall(answered)
 			}
+			answered.resumes = answered.resumes && inTransit
+			if answered.offer != nil {
+				e.withdraw(answered)
+			}
 			continue
 		}
 		answered.heard, answered.unanswered, answered.stalled = word.at, 0, false
@@ -97,6 +106,10 @@ func (e *fetch) receive(work job) error {
 			// A hedge would only double the work.
 			answered.long, answered.hedgeAt = true, 0
 			e.deadline.NoteWork(deadline.LongWork)
+		}
+		if word.invited && answered.offer != nil {
+			e.answeredAt = word.at
+			e.followOffer(answered)
 		}
 		if word.reply == nil {
 			continue
@@ -112,38 +125,51 @@ func (e *fetch) receive(work job) error {
 
 // send makes a call whose message is a header and what appendBody adds.
 func (e *fetch) send(c *call, kind protocol.Kind, appendBody func([]byte) []byte) {
+	c.id = e.table.open(e.inbox())
+	e.request.Tried.Add(c.node, c.spans...)
+	if !e.transmit(c, kind, appendBody) {
+		e.table.close(c.id)
+		return
+	}
+	e.counters.requests.Add(1)
+	e.noteAttempt(c.sent)
+	if c.timed {
+		late := e.view.Peers.Asked(c.node, c.sent) * e.terms.HedgePercent / 100
+		c.hedgeAt = c.sent + c.idle/2 + late + 2*c.expected
+	}
+	e.calls = append(e.calls, c)
+}
+
+// transmit sends a message of a call, whose times start with it. It reports whether that may arrive.
+func (e *fetch) transmit(c *call, kind protocol.Kind, appendBody func([]byte) []byte) bool {
 	sender, now := e.config.Sender, e.now()
-	c.id, c.sent, c.heard = e.table.open(e.inbox()), now, now
+	c.sent, c.heard = now, now
 	usual := e.view.Peers.Expect(c.node, now)
 	if e.terms.Unhurried {
 		usual = max(usual, e.view.Peers.HedgeDelay())
 	}
 	c.nextProbe = now + c.idle + min(max(probeInterval, 2*usual), maxProbeInterval)
-	e.request.Tried.Add(c.node, c.spans...)
 	buffer := sender.TakeBuffer()
 	defer sender.ReturnBuffer(buffer)
 	*buffer = appendBody(protocol.AppendHeader(*buffer, kind, c.id))
 	c.large = len(*buffer) >= protocol.BulkBytes
-	if err := sender.Send(c.node, *buffer); err != nil {
-		e.table.close(c.id)
-		if sqlstate.Is(err, sqlstate.PastLimit) {
-			e.unsendable = sqlstate.From(err)
-		}
-		e.again = true
-		return
+	err := sender.Send(c.node, *buffer)
+	if err == nil {
+		return true
 	}
-	e.counters.requests.Add(1)
-	e.noteAttempt(now)
-	if c.timed {
-		late := e.view.Peers.Asked(c.node, now) * e.terms.HedgePercent / 100
-		c.hedgeAt = now + c.idle/2 + late + 2*c.expected
+	if sqlstate.Is(err, sqlstate.PastLimit) {
+		e.unsendable = sqlstate.From(err)
 	}
-	e.calls = append(e.calls, c)
+	e.again = true
+	return false
 }
 
 // watchCalls probes quiet calls, and stops counting on late ones.
 func (e *fetch) watchCalls(now time.Duration) {
 	for _, c := range e.calls {
+		if c.stalled && c.resumes && !e.view.Peers.Of(c.node).Suspected {
+			c.resume(now)
+		}
 		if c.stalled {
 			continue
 		}
@@ -193,6 +219,10 @@ func (e *fetch) noteServed(served *call) {
 // to a node that is alive can only have been lost, which is rare, and is checked seldom.
 func (e *fetch) probe(c *call, now time.Duration) {
 	seen := e.view.Peers.Of(c.node)
+	if c.waitsForRoom(&seen) {
+		e.probeCalmly(c, &seen, now)
+		return
+	}
 	delay := seen.RoundTrip(now)
 	interval := min(max((now-c.sent)/4, probeInterval, 2*delay), maxProbeInterval)
 	c.nextProbe = now + interval
@@ -220,6 +250,14 @@ func (e *fetch) stall(c *call) {
 	}
 }
 
+// resume counts on a stalled call again, whose node has spoken. That is asked at once whether it still has the call.
+func (c *call) resume(now time.Duration) {
+	c.stalled, c.unanswered, c.probed, c.nextProbe = false, 0, 0, now
+	if c.offer != nil {
+		c.offer.checkAt = now
+	}
+}
+
 // stallsAt counts from a probe, not from the call, so that a node which was itself
 // paused blames nobody. It allows for the probe's wait for its turn, and its round trip.
 func (e *fetch) stallsAt(c *call, now time.Duration) time.Duration {
@@ -243,10 +281,14 @@ func (e *fetch) abandonCalls() {
 		if c.timed {
 			e.view.Peers.Abandoned(c.node, now, now-c.sent-c.expected)
 		}
-		if c.isRead && (!c.timed || c.node == e.view.Node || now-c.sent >= cancelAfter) {
-			_ = e.config.Sender.Send(c.node, protocol.AppendHeader(nil, protocol.KindCancel, c.id)) // The read then runs to its end.
+		if c.offer != nil || c.isRead && (!c.timed || c.node == e.view.Node || now-c.sent >= cancelAfter) {
+			e.cancel(c)
 		}
 	}
+}
+
+func (e *fetch) cancel(c *call) {
+	_ = e.config.Sender.Send(c.node, protocol.AppendHeader(nil, protocol.KindCancel, c.id)) // A read then runs to its end, and an invitation lapses.
 }
 
 // noteOverlap takes the spans of a result that was dropped because some had been counted. Its node

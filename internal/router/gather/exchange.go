@@ -61,6 +61,13 @@ func (g *Gatherer) ReceiveReply(from topology.NodeID, id uint64, body []byte) {
 	g.table.deliver(delivery{id: id, at: now, reply: body})
 }
 
+// ReceiveInvite takes the invitation of a command that was offered.
+func (g *Gatherer) ReceiveInvite(from topology.NodeID, id uint64) {
+	now := g.now()
+	g.view.Peers.Heard(from, now)
+	g.table.deliver(delivery{id: id, at: now, invited: true})
+}
+
 // ReceiveAlive takes the answer to a probe.
 func (g *Gatherer) ReceiveAlive(from topology.NodeID, id uint64, body []byte) {
 	in := wire.NewReader(body)
@@ -84,9 +91,10 @@ func (g *Gatherer) ReceiveAlive(from topology.NodeID, id uint64, body []byte) {
 type delivery struct {
 	id uint64
 	at time.Duration
-	// reply is nil if the node only answered a probe, with progress.
+	// reply is nil if the node only answered a probe, with progress, or invited a command.
 	reply    []byte
 	progress protocol.Progress
+	invited  bool
 }
 
 // inbox holds the deliveries that a fetch has not looked at yet.
@@ -125,7 +133,7 @@ func (t *callTable) deliver(word delivery) {
 		box.deliveries = append(box.deliveries, word)
 	}
 	t.mutex.Unlock()
-	if box != nil && word.reply != nil {
+	if box != nil && (word.reply != nil || word.invited) {
 		box.signal.Notify()
 	}
 }

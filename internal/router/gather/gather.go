@@ -41,6 +41,8 @@ type Config struct {
 	// Expedite says that a client is about to wait for a stamp, and Reached that another node has seen the clock reach one.
 	Expedite func(topology.Stamp)
 	Reached  func(clock.Reading)
+	// NeedsRoom is that of serve.Server.
+	NeedsRoom func(length int) bool
 	// Nodes, if set, returns the size of the cluster.
 	Nodes func() int
 }

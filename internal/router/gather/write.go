@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -83,7 +84,7 @@ type Write struct {
 	// timedOut is when a leader last took a command and could not say what became of it.
 	timedOut time.Duration
 	// handedBack is when a leader last returned a command that it had held for long, because
-	// it no longer leads those keys.
+	// it no longer leads those keys, or was heard while it had long kept an offer.
 	handedBack time.Duration
 	// reason is the last one that a leader gave for a refusal.
 	reason *sqlstate.Error
@@ -98,11 +99,12 @@ var ErrSeveralRanges = errors.New("the rows lie in several ranges")
 // Write gets the commands for the keys of span applied.
 func (g *Gatherer) Write(ctx context.Context, chooser choose.Chooser, j *Write, span keys.Span) error {
 	j.reset(g, chooser, []keys.Span{span}, false, j.Forwarded)
+	j.request.Offers = j.Large && g.config.NeedsRoom(math.MaxInt)
 	if j.Hold > 0 {
 		j.heldUntil = g.now() + j.Hold
 	}
 	err := j.run(ctx, j, waits.Commit)
-	j.Doubtful = j.Doubtful || len(j.calls) > 0
+	j.Doubtful = j.Doubtful || slices.ContainsFunc(j.calls, func(c *call) bool { return c.offer == nil })
 	return err
 }
 
@@ -115,7 +117,9 @@ func (j *Write) ask(_ context.Context, unasked tiling.SpanSet, now time.Duration
 	}
 	inFlight := len(j.calls)
 	for _, c := range j.calls {
-		if j.Large {
+		if c.offer != nil {
+			j.watchOffer(c, now)
+		} else if j.Large {
 			j.watchSlow(c, now)
 		}
 		if c.stalled {
@@ -140,9 +144,7 @@ func (j *Write) ask(_ context.Context, unasked tiling.SpanSet, now time.Duration
 			}
 			choice := j.chooser.PickLeader(&j.request, span.Start, entry)
 			j.runErrands()
-			// All that a lost leader held must reach the next together, or those that wait for the budget would be late.
-			heldAgain := j.Hold > 0 && !j.refusedBusy && !j.terms.Final && now < j.heldUntil+repeatedHold
-			if choice.Node == 0 || !heldAgain && (j.waitsItsTurn(span.Start, entry.Range, now) || !j.afford(span.Start, entry.Range, now)) {
+			if choice.Node == 0 || !j.movesOn(now) && !j.afford(span.Start, entry.Range, now) {
 				j.stuck(within.Span, now)
 				span.Start = within.Span.End
 				continue
@@ -157,6 +159,16 @@ func (j *Write) ask(_ context.Context, unasked tiling.SpanSet, now time.Duration
 	return nil
 }
 
+// movesOn reports whether the write follows a leader that has lately held it, which needs no budget. All that
+// one held must reach the next together, or those that waited for the budget would be late.
+func (j *Write) movesOn(now time.Duration) bool {
+	if j.refusedBusy || j.terms.Final {
+		return false
+	}
+	heldAt := max(j.handedBack, j.timedOut)
+	return j.Hold > 0 && now < j.heldUntil+repeatedHold || j.request.Offers && heldAt != 0 && now < heldAt+2*deadline.MaxPause
+}
+
 // locate returns the leading part of span that seems to lie in one range. A cut that is older than the
 // sender's range may be gone, so another node's command goes whole to a leader, whose answer settles that.
 func (j *Write) locate(span keys.Span) (protocol.Piece, directory.Entry) {
@@ -167,21 +179,6 @@ func (j *Write) locate(span keys.Span) (protocol.Piece, directory.Entry) {
 	return within, entry
 }
 
-// waitsItsTurn reports whether a large write is not to begin a round at a range that turns such writes away.
-// It then takes the refusal that another has met as its own.
-func (j *Write) waitsItsTurn(key keys.Key, described *topology.Range, now time.Duration) bool {
-	if !j.Large || j.request.Tried.Any(key) {
-		return false
-	}
-	admitted, reason := j.view.AdmitLarge(described, now)
-	if !admitted {
-		j.reason, j.answeredAt = cmp.Or(reason, j.reason), now
-		j.chooser.Watch(j.at(now), key, j.deadline.HeldUp())
-		j.runErrands()
-	}
-	return !admitted
-}
-
 // watchSlow gathers the evidence that ends a large write's wait for a leader.
 func (j *Write) watchSlow(c *call, now time.Duration) {
 	key, since := c.spans[0].Start, c.sent
@@ -189,7 +186,18 @@ func (j *Write) watchSlow(c *call, now time.Duration) {
 		since = min(since, j.troubleSince)
 	}
 	if now-since >= deadline.ElectionTime {
-		j.chooser.Watch(j.at(now), key, now-since)
+		j.chooser.Watch(j.at(now), key, now-since, deadline.ElectionTime)
+		j.runErrands()
+	}
+}
+
+// watchOffer gathers the same evidence with few messages. A member that hears no majority says so unasked, by refusing the offer.
+func (j *Write) watchOffer(c *call, now time.Duration) {
+	if c.heard-c.sent >= deadline.ElectionTime {
+		j.handedBack = max(j.handedBack, c.heard)
+	}
+	if now-c.sent >= deadline.ElectionTime {
+		j.chooser.Watch(j.at(now), c.spans[0].Start, 0, calmProbeGap)
 		j.runErrands()
 	}
 }
@@ -198,7 +206,7 @@ func (j *Write) watchSlow(c *call, now time.Duration) {
 func (j *Write) excuseHold(now time.Duration) {
 	silent := false
 	for _, c := range j.calls {
-		silent = j.chooser.Watch(j.at(now), c.spans[0].Start, 0) || silent
+		silent = j.chooser.Watch(j.at(now), c.spans[0].Start, 0, deadline.ElectionTime) || silent
 	}
 	j.runErrands()
 	switch {
@@ -220,21 +228,52 @@ func (j *Write) releaseOf(sent time.Duration) time.Duration {
 
 func (j *Write) sendCommand(choice choose.Choice, within protocol.Piece, described *topology.Range) keys.Span {
 	buffer := j.config.Sender.TakeBuffer()
-	defer j.config.Sender.ReturnBuffer(buffer)
-	request := protocol.WriteRequest{Piece: within, Floor: j.Floor, Urgent: j.Urgent, Patient: j.Patient, Interim: j.Interim, KeepsPlace: j.KeepsPlace}
+	encoded, covered, count := j.Commands.Encode(*buffer, within.Span)
+	*buffer = encoded
+	piece := protocol.Piece{Span: covered, Generation: within.Generation}
+	c := &call{node: choice.Node, described: described, spans: []keys.Span{covered}, resumes: j.Large}
+	request := j.requestFor(choice, piece, count)
+	if choice.Node != j.view.Node && j.config.NeedsRoom(len(encoded)) {
+		c.room = len(encoded)
+	}
+	if !j.mustOffer(c) {
+		j.send(c, protocol.KindWrite, func(dst []byte) []byte { return j.appendCommand(dst, request, buffer) })
+		return covered
+	}
+	// Its age and hold are as of its invitation.
+	appendBody := func(dst []byte) []byte { return j.appendCommand(dst, j.requestFor(choice, piece, count), buffer) }
+	c.offer, c.resumes = &offer{appendBody: appendBody, checkAt: j.now() + lossCheckInterval}, true
+	j.send(c, protocol.KindOffer, (&protocol.Offer{WriteRequest: request, Bytes: len(encoded)}).Append)
+	return covered
+}
+
+// mustOffer reports whether a call's node may have no room for its command, or may be dead.
+func (j *Write) mustOffer(c *call) bool {
+	if j.request.Offers && c.node != j.view.Node && j.view.Peers.Of(c.node).Down(j.now(), true) {
+		return true
+	}
+	return c.room > 0 && !j.view.Peers.TakeCredit(c.node, c.room, j.now(), j.view.Large.Load())
+}
+
+// requestFor describes a command that is about to be sent or offered.
+func (j *Write) requestFor(choice choose.Choice, piece protocol.Piece, count int) protocol.WriteRequest {
+	request := protocol.WriteRequest{
+		Piece: piece, Count: count, Floor: j.Floor, Urgent: j.Urgent, Patient: j.Patient, Interim: j.Interim, KeepsPlace: j.KeepsPlace, Large: j.Large, Bulk: j.Bulk,
+	}
 	if j.Hold > 0 {
 		now := j.now()
 		request.Hold = j.releaseOf(now) - now
 	}
 	if choice.Forward {
 		request.Relay, request.Age, request.Long = true, j.deadline.AgeForRelay(), j.deadline.Long()
-		request.Large, request.Bulk = j.Large, j.Bulk
 	}
-	*buffer, request.Span, request.Count = j.Commands.Encode(*buffer, within.Span)
-	j.send(&call{node: choice.Node, described: described, spans: []keys.Span{request.Span}}, protocol.KindWrite, func(dst []byte) []byte {
-		return append(request.Append(dst), *buffer...)
-	})
-	return request.Span
+	return request
+}
+
+// appendCommand ends the use of the command's buffer.
+func (j *Write) appendCommand(dst []byte, request protocol.WriteRequest, command *[]byte) []byte {
+	defer j.config.Sender.ReturnBuffer(command)
+	return append(request.Append(dst), *command...)
 }
 
 func (j *Write) answer(answered *call, body []byte) error {
@@ -248,7 +287,9 @@ func (j *Write) answer(answered *call, body []byte) error {
 		j.Doubtful = true
 		return err
 	}
-	j.learn(reply.Hints)
+	if j.learn(reply.Hints); answered.room > 0 {
+		j.view.Peers.NoteRoom(answered.node, reply.HasRoom, answered.room, answered.heard, j.view.Large.Load())
+	}
 	span := answered.spans[0]
 	j.Doubtful = j.Doubtful || reply.Doubtful
 	if j.terms.Final && reply.Reason != nil {
@@ -260,9 +301,6 @@ func (j *Write) answer(answered *call, body []byte) error {
 		j.Doubtful, j.timedOut = true, answered.heard
 	case reply.Outcome == protocol.WriteRefused:
 		j.reason = cmp.Or(j.noteRefusal(answered.node, span.Start, reply.Reason, reply.Absence), j.reason)
-		if answered.large && turnsAway(&reply) {
-			j.view.NoteRebuff(answered.described, reply.Reason, answered.heard)
-		}
 		if reply.Reason == nil {
 			break
 		}
@@ -300,7 +338,8 @@ func (j *Write) answer(answered *call, body []byte) error {
 		j.LastResult = reply.Result
 		return j.Commands.Applied(span, &result, reply.Stamp)
 	}
-	if reply.Outcome != protocol.WriteUnknown && reply.Reason == nil && answered.heard-answered.sent >= deadline.ElectionTime {
+	lookElsewhere := reply.Reason == nil || reply.Reason.Code == protocol.ErrCutOff.Code
+	if reply.Outcome != protocol.WriteUnknown && lookElsewhere && answered.heard-answered.sent >= deadline.ElectionTime {
 		j.handedBack = answered.heard
 	}
 	j.noteTrouble(span, min(j.releaseOf(answered.sent), answered.heard))
@@ -308,14 +347,6 @@ func (j *Write) answer(answered *call, body []byte) error {
 		j.request.Tried.Remove(answered.node, span)
 	}
 	return nil
-}
-
-// turnsAway reports whether a refusal would meet any command for the range, at any of its members.
-func turnsAway(reply *protocol.WriteReply) bool {
-	if reply.Reason != nil {
-		return reply.Reason.Code == sqlstate.Overloaded || reply.Reason.Code == sqlstate.Unavailable
-	}
-	return reply.Absence != protocol.NoReplica && !slices.ContainsFunc(reply.Hints, func(h protocol.Hint) bool { return h.Leader != 0 })
 }
 
 // reachesPast reports whether hints show that span was cut by a split. Its leader

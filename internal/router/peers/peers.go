@@ -74,6 +74,7 @@ type Peer struct {
 	avoidance, avoidedUntil time.Duration
 	shunnedUntil            time.Duration
 	window                  window
+	credit                  credit
 }
 
 func (p *Peer) halfLives(now time.Duration) time.Duration {

@@ -4,6 +4,7 @@
 package protocol
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -30,8 +31,12 @@ const (
 	KindProbe
 	// KindAlive answers a probe.
 	KindAlive
-	// KindCancel says that nobody waits for a read any more.
+	// KindCancel says that nobody waits for a read or an offer any more.
 	KindCancel
+	// KindOffer announces a large command, and needs version.V8. It is refused by a reply, or else KindInvite asks for
+	// the command, which then comes as a KindWrite of the same call.
+	KindOffer
+	KindInvite
 )
 
 // AppendHeader starts a message.
@@ -289,8 +294,7 @@ type WriteRequest struct {
 	Hold time.Duration
 	// Count is the number of readings or rows in the command.
 	Count int
-	// Relay asks a server to find the leader. The others then describe the client's request,
-	// as gather.Write does.
+	// Relay asks a server to find the leader. The others describe the client's request, as gather.Write does.
 	Relay, Long, Large, Bulk bool
 	Age                      time.Duration
 }
@@ -313,6 +317,28 @@ func (m *WriteRequest) Decode(body []byte) (command []byte, err error) {
 	m.Hold, m.Patient = time.Duration(in.Int()), in.Bool()
 	m.Floor, m.Urgent, m.Interim, m.Count = topology.Stamp(in.Uint()), in.Bool(), in.Bool(), int(in.Uint())
 	return in.Take(in.Len()), in.Err()
+}
+
+// OfferBytes is the size from which a command is offered before it is sent.
+const OfferBytes = 16 << 10
+
+// Offer is a WriteRequest with the length of its command in place of that.
+type Offer struct {
+	WriteRequest
+	Bytes int
+}
+
+// Append encodes the message.
+func (m *Offer) Append(dst []byte) []byte {
+	return wire.AppendUint(m.WriteRequest.Append(dst), m.Bytes)
+}
+
+// Decode reads what Append wrote.
+func (m *Offer) Decode(body []byte) error {
+	rest, err := m.WriteRequest.Decode(body)
+	in := wire.NewReader(rest)
+	m.Bytes = int(in.Uint())
+	return cmp.Or(err, in.Err())
 }
 
 // WriteOutcome is what became of a command.
@@ -340,13 +366,19 @@ type WriteReply struct {
 	Visible bool
 	Version uint64
 	Absence Absence
+	// HasRoom says that a command as large may come without an offer. It needs version.V8, and is a last byte that is sent only if it is set.
+	HasRoom bool
 }
 
 // Append encodes the message.
 func (m *WriteReply) Append(dst []byte) []byte {
 	dst = appendHints(appendError(append(dst, byte(m.Outcome)), m.Reason), m.Hints)
 	dst = wire.AppendUint(wire.AppendBytes(wire.AppendUint(dst, m.Stamp), m.Result), m.Version)
-	return append(wire.AppendBool(wire.AppendBool(dst, m.Doubtful), m.Visible), byte(m.Absence))
+	dst = append(wire.AppendBool(wire.AppendBool(dst, m.Doubtful), m.Visible), byte(m.Absence))
+	if m.HasRoom {
+		dst = wire.AppendBool(dst, true)
+	}
+	return dst
 }
 
 // Decode reads what Append wrote.
@@ -355,6 +387,7 @@ func (m *WriteReply) Decode(body []byte) error {
 	m.Outcome, m.Reason, m.Hints = WriteOutcome(in.Byte()), readError(&in), readHints(&in)
 	m.Stamp, m.Result, m.Version = topology.Stamp(in.Uint()), in.Bytes(), in.Uint()
 	m.Doubtful, m.Visible, m.Absence = in.Bool(), in.Bool(), Absence(in.Byte())
+	m.HasRoom = in.Len() > 0 && in.Bool()
 	return in.Err()
 }
 

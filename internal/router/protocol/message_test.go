@@ -19,7 +19,7 @@ func FuzzMessages(f *testing.F) {
 	hints := []Hint{{&topology.Range{ID: 3, Span: span, Generation: 2, Replicas: []topology.Replica{{ID: 1, Node: 2}}}, 2}}
 	request := ReadRequest{Query{Task: TaskSettle, Heavy: true, User: "u", Worked: 3, Stamp: 7, Extent: span, Args: []byte("a")}, true, 4, true, 6, []Piece{{span, 2}}}
 	reply := ReadReply{failure, []Part{{[]keys.Span{span}, []byte("r")}}, []Refusal{{span, failure, NoReplica}, {span, nil, Present}}, hints, 5, 3, 8, 9, waits.Times{waits.Queue: time.Millisecond}, 1, 2, clock.Reading{Stamp: 4, Version: 5, Wall: 6}}
-	written := WriteReply{WriteRefused, failure, hints, 9, []byte("r"), true, true, 7, Stranded}
+	written := WriteReply{WriteRefused, failure, hints, 9, []byte("r"), true, true, 7, Stranded, true}
 
 	type message interface {
 		Append([]byte) []byte

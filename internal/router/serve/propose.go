@@ -28,12 +28,14 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 	if err != nil {
 		return
 	}
+	srv.serving.add(id, servedCall{})
+	leave := srv.takeRoom(id, &request, len(encoded))
 	if request.Relay {
-		srv.forwardWrite(id, &request, encoded)
+		srv.forwardWrite(id, &request, encoded, leave)
 		return
 	}
-	srv.serving.add(id, servedCall{})
 	answer := func(reply *protocol.WriteReply) {
+		leave(reply)
 		var within time.Duration
 		if request.Patient && !request.Urgent && reply.Outcome == protocol.WriteApplied {
 			within = patientReplyWithin
@@ -54,7 +56,7 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 }
 
 // forwardWrite takes a command that is to be passed on.
-func (srv *Server) forwardWrite(id servedRequest, request *protocol.WriteRequest, encoded []byte) {
+func (srv *Server) forwardWrite(id servedRequest, request *protocol.WriteRequest, encoded []byte, leave func(*protocol.WriteReply)) {
 	sheet := deadline.WithAge(context.Background(), srv.config.Scheduler, request.Age, request.Long)
 	if request.Hold > 0 {
 		// Its age may be that of earlier windows. The sender ends it if it has waited for too long.
@@ -68,7 +70,7 @@ func (srv *Server) forwardWrite(id servedRequest, request *protocol.WriteRequest
 		if reply.Outcome == protocol.WriteRefused {
 			reply.Hints = srv.appendCachedHints(nil, request.Span)
 		}
-		if ctx.Err() != nil {
+		if leave(&reply); ctx.Err() != nil {
 			srv.serving.remove(id)
 			return
 		}

@@ -16,6 +16,7 @@ import (
 	"shoal/internal/router/choose"
 	"shoal/internal/router/directory"
 	"shoal/internal/router/forward"
+	"shoal/internal/router/offers"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/queues"
 	"shoal/internal/router/reorder"
@@ -55,12 +56,15 @@ type Config struct {
 	Tuning       Tuning
 }
 
-// Tuning holds the sizes of replies. A zero stands for that of a real node.
+// Tuning holds the sizes of messages. A zero stands for that of a real node.
 type Tuning struct {
 	// RelayBytes is forward.Forwarder.ReplyBytes.
 	RelayBytes int
 	// ReplyBytes bounds the results of a reply that has more than one.
 	ReplyBytes int
+	// OfferBytes is protocol.OfferBytes, and Windows bounds the commands that the node invites.
+	OfferBytes int
+	Windows    offers.Windows
 }
 
 // A reply's results leave room in a message for all else.
@@ -90,6 +94,7 @@ type Server struct {
 	loans    shares
 	lent     lentSensors
 	queues   queues.Queues
+	offers   *offers.Line
 	held     *reorder.Buffer
 	late     latePace
 	servings sync.Pool
@@ -98,18 +103,22 @@ type Server struct {
 // New returns a Server that is ready for Receive.
 func New(config Config) *Server {
 	config.Tuning.ReplyBytes = cmp.Or(config.Tuning.ReplyBytes, defaultReplyBytes)
+	config.Tuning.OfferBytes = cmp.Or(config.Tuning.OfferBytes, protocol.OfferBytes)
 	srv := &Server{config: config, admission: config.Admission, sender: config.Sender}
 	srv.serving.requests = map[servedRequest]servedCall{}
-	srv.held = srv.newHeld()
+	srv.held, srv.offers = srv.newHeld(), offers.NewLine(cmp.Or(config.Tuning.Windows, offers.WindowsFor(config.Cores)))
 	srv.servings.New = func() any { return new(serving) }
 	return srv
 }
 
 // Close cancels the work that the Server does for other nodes.
-func (srv *Server) Close() { srv.serving.cancelFrom(0) }
+func (srv *Server) Close() { srv.Disconnected(0) }
 
 // Disconnected cancels the work that the Server does for a node whose link broke.
-func (srv *Server) Disconnected(node topology.NodeID) { srv.serving.cancelFrom(node) }
+func (srv *Server) Disconnected(node topology.NodeID) {
+	srv.serving.cancelFrom(node)
+	srv.offers.Forget(node)
+}
 
 // Receive takes a request. It neither blocks nor keeps body, and ignores what it cannot read.
 func (srv *Server) Receive(from topology.NodeID, kind protocol.Kind, id uint64, body []byte) {
@@ -119,8 +128,14 @@ func (srv *Server) Receive(from topology.NodeID, kind protocol.Kind, id uint64, 
 		srv.startRead(request, bytes.Clone(body))
 	case protocol.KindWrite:
 		srv.startWrite(request, bytes.Clone(body))
+	case protocol.KindOffer:
+		srv.takeOffer(request, bytes.Clone(body))
 	case protocol.KindProbe:
-		answer := append(protocol.AppendHeader(nil, protocol.KindAlive, id), byte(srv.serving.progressOf(request, srv.now())))
+		progress := protocol.CallTaken
+		if !srv.offers.Has(request.call(), srv.now()) {
+			progress = srv.serving.progressOf(request, srv.now())
+		}
+		answer := append(protocol.AppendHeader(nil, protocol.KindAlive, id), byte(progress))
 		answer = append(wire.AppendInt(answer, int64(srv.admission.Backlog())), body...)
 		in := wire.NewReader(body)
 		// A node with no replica says nothing, as it cannot tell the asker where the range has gone.
@@ -132,6 +147,8 @@ func (srv *Server) Receive(from topology.NodeID, kind protocol.Kind, id uint64, 
 		_ = srv.sender.Send(from, answer) // The asker probes again.
 	case protocol.KindCancel:
 		srv.serving.cancel(request)
+		invited, _ := srv.offers.End(request.call(), srv.now())
+		srv.invite(invited)
 	}
 }
 

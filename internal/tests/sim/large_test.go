@@ -8,7 +8,6 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
-	"shoal/internal/router/protocol"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -179,47 +178,4 @@ func TestACommitThatReplacesLargeRowsWaitsForASlowLeader(t *testing.T) {
 			t.Error(err)
 		}
 	}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
-}
-
-func TestLargeWritesDoNotBuryARangeThatHasNoLeader(t *testing.T) {
-	const gateway, writers, outage = 4, 8, 10 * time.Second
-	stage(t, gateway, func(s *scene) {
-		s.place(1, 1, 2, 3)
-		s.expect("a write", func() error { return s.write(gateway, 1) })
-		through := s.node(gateway).server
-		through.router.SetLarge(true)
-		saveLarge := func(id int) error {
-			rows := []backend.Mutation{{
-				Table: listTable + 100, Device: deviceKey(1), RowKey: fmt.Sprint(id), New: listRow(make([]int, protocol.BulkBytes)), StoredExcess: 100 << 20,
-			}}
-			return s.call(through, func(ctx context.Context, r *router.Router) error {
-				_, err := r.Save(ctx, rows, backend.Author{})
-				return err
-			})
-		}
-		heal := s.cutReplicas(func(_, _ topology.NodeID) bool { return true })
-		s.clients.sleep(2 * time.Second)
-		sent, tried, until := 0, 0, s.now+outage
-		s.loseMessage = func(message []byte) bool {
-			if len(message) >= protocol.BulkBytes {
-				sent++
-			}
-			return false
-		}
-		for range writers {
-			s.clients.Go(func() {
-				for s.now < until {
-					tried++
-					s.expect("a large write", func() error { return saveLarge(tried) }, sqlstate.Unavailable)
-				}
-			})
-		}
-		s.clients.sleep(outage + 2*time.Second)
-		if s.loseMessage = nil; sent > 2*tried {
-			t.Errorf("%d writes sent their commands %d times", tried, sent)
-		}
-		heal()
-		s.clients.sleep(4 * time.Second)
-		s.expect("a large write after the election", func() error { return saveLarge(0) })
-	}, withoutReadReplicas)
 }

@@ -24,6 +24,7 @@ import (
 	"shoal/internal/replication/readreplica"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/directory"
+	"shoal/internal/router/offers"
 	"shoal/internal/router/serve"
 	"shoal/internal/router/verdicts"
 	"shoal/internal/values/catalog"
@@ -160,6 +161,10 @@ func drawSetup(w *world) setup {
 	}
 	// No simulated result would fill a real reply.
 	s.serving = serve.Tuning{RelayBytes: pick(w, 0, 1, 40), ReplyBytes: pick(w, 0, 0, 1)}
+	// Nor would a command be offered. In these runs most need room, and some must wait for it.
+	if size := s.serving.RelayBytes; size > 0 {
+		s.serving.OfferBytes, s.serving.Windows = size, offers.Windows{Transit: 200 * size, Range: 200 * size, Node: 400 * size}
+	}
 	return s
 }
 
