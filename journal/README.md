@@ -34,6 +34,7 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 - [What each beat costs](beat.md)
 - [Short beats](short-beats.md)
 - [Rounds and beats that follow the load](tempo.md)
+- [Changes that wait for each other](changes-in-line.md)
 - [Thousands of ranges](many-ranges.md)
 - [Stragglers](stragglers.md)
 - [The replica host: one thread, and Raft used for as little as possible](replica-host.md)
@@ -41,6 +42,7 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 - [Losing a zone, on real machines](zone-loss.md)
 - [Disks that forget: one epoch for the whole node](old-disks.md)
 - [No second history: suspects and quorums](suspects.md)
+- [The second round of a write](second-round.md)
 - [Lives, the keepers and three remedies](lives.md)
 - [A silent voter stays until it is replaced](no-demotion.md)
 - [Catching up: a voter that lacks history commits nothing](catching-up.md)

@@ -45,14 +45,24 @@ type leadControl struct {
 	// These count events that fade over about a second, as of updatedAt.
 	reads, urgentWrites, otherWrites float64
 	updatedAt                        time.Duration
-	margin                           time.Duration
-	// commitTime runs from proposing an entry to releasing it.
+	// usualMargin falls with margin, and rises only slowly.
+	margin, usualMargin time.Duration
+	// commitTime runs from proposing an entry to releasing it. The last that counted did so at timedAt.
 	commitTime usualTime
+	timedAt    time.Duration
 	// roundTrip is the time in which a majority nearly always answers.
 	roundTrip time.Duration
 	// window is the demand since windowFrom.
 	window     Demand
 	windowFrom time.Duration
+}
+
+// forPiece returns what a new range starts with. It may have few of the reads, and all the writers who wait in line.
+func (c *leadControl) forPiece() leadControl {
+	return leadControl{
+		margin: c.margin, usualMargin: c.usualMargin, commitTime: c.commitTime, roundTrip: c.roundTrip,
+		urgentWrites: min(c.urgentWrites, 2*waitedForWrites), updatedAt: c.updatedAt,
+	}
 }
 
 // closesAhead is what the range's leader has decided, as far as this replica knows.
@@ -115,11 +125,22 @@ func (c *leadControl) writeMargin() time.Duration {
 }
 
 func (c *leadControl) isWaitedFor() bool {
-	return c.urgentWrites >= waitedForWrites && c.currentMargin() < slowMargin
+	return c.hasWritersInLine() && max(c.margin, c.commitTime.mean+c.markAllowance()) < slowMargin
 }
+
+// hasWritersInLine reports whether clients wait for one write in order to make the next. A longer margin then builds queues.
+func (c *leadControl) hasWritersInLine() bool { return c.urgentWrites >= waitedForWrites }
 
 // markAllowance is half of what a mark takes to get round. A reader takes the other half to learn of its stamp.
 func (c *leadControl) markAllowance() time.Duration { return c.roundTrip / 2 }
+
+// timeCommit leaves out the entries that were in flight when the last was timed, so that a stall counts once.
+func (c *leadControl) timeCommit(proposedAt, now time.Duration) {
+	if proposedAt >= c.timedAt {
+		c.commitTime.add(now - proposedAt)
+		c.timedAt = now
+	}
+}
 
 // usualTime is a moving mean and deviation, as TCP keeps of round trips.
 type usualTime struct{ mean, deviation time.Duration }
@@ -151,14 +172,16 @@ func (c *closer) reviewLead() {
 	if (surplus >= aheadSharedReads || surplus >= aheadRareReads && control.urgentWrites < aheadRareReads) && max(h.led.reads+led.reads, h.ledBefore.reads) >= aheadAloneReads {
 		c.aheadUntil = max(c.aheadUntil, h.now+aheadLinger)
 	}
+	c.replica.local.waitedFor.Store(c.closesAhead() && control.isWaitedFor())
 	if !c.closesAhead() {
-		control.window, control.windowFrom, control.margin = Demand{}, h.now, 0
+		control.window, control.windowFrom, control.margin, control.usualMargin = Demand{}, h.now, 0, 0
 		return
 	}
 	led.ahead, led.margins = 1, control.currentMargin()
 	control.window = control.window.Add(demand)
 	if h.now-control.windowFrom >= marginInterval && control.window.Reads+control.window.Waits >= marginReads {
 		control.margin = min(control.nextMargin(), h.settings.Lead-h.beat.step())
+		control.usualMargin = min(control.margin, control.usualMargin+max(control.usualMargin, minMargin)/16)
 		control.window, control.windowFrom = Demand{}, h.now
 	}
 }
@@ -169,6 +192,9 @@ func (c *leadControl) nextMargin() time.Duration {
 		return 2 * c.writeMargin()
 	case window.Waits*growAbove > window.Reads:
 		return c.writeMargin() * 5 / 4
+	case window.Waits*shrinkBelow < window.Reads && c.hasWritersInLine():
+		// What one stall has added is soon given back.
+		return min(c.margin*7/8, c.usualMargin+(c.margin-c.usualMargin)/4)
 	case window.Waits*shrinkBelow < window.Reads:
 		return c.margin * 7 / 8
 	}

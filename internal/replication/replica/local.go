@@ -25,6 +25,7 @@ type Local struct {
 	leader    atomic.Uint32
 	stranded  atomic.Bool
 	lagging   atomic.Bool
+	waitedFor atomic.Bool
 	reads     atomic.Uint64
 	// pins is held for writing while retired is set or oldest is raised.
 	pins    sync.RWMutex
@@ -60,6 +61,10 @@ func (l *Local) Wait() *Wait { return l.wait.Load() }
 
 // Lagging reports whether the range has closed far more than this replica has, so that another would answer sooner.
 func (l *Local) Lagging() bool { return l.lagging.Load() }
+
+// IsWaitedFor reports whether the replica leads, and closes only just ahead because clients wait for one write in order to make the next.
+// No write then gains by waiting for the beat.
+func (l *Local) IsWaitedFor() bool { return l.waitedFor.Load() }
 
 // Closed returns the stamp at or below which no write is still to be applied.
 func (l *Local) Closed() topology.Stamp { return topology.Stamp(l.closed.Load()) }

@@ -67,6 +67,7 @@ type Proposal struct {
 type proposal struct {
 	write
 	yields    bool
+	urgent    bool
 	placedFor *topology.Range
 	reliesOn  func([]byte, func(topology.Stamp) bool) bool
 	deadline  time.Duration
@@ -113,7 +114,7 @@ func (h *Host) Propose(p Proposal, done func(stamp topology.Stamp, result []byte
 		h.answer(&proposal{write: w, done: done}, 0, nil, &Refusal{Reason: Overloaded})
 	default:
 		h.postAlways(func() {
-			h.enqueue(&p, proposal{write: w, yields: p.Yields, placedFor: p.PlacedFor, reliesOn: p.ReliesOn, deadline: h.now + proposalTimeout, done: done})
+			h.enqueue(&p, proposal{write: w, yields: p.Yields, urgent: p.Urgent, placedFor: p.PlacedFor, reliesOn: p.ReliesOn, deadline: h.now + proposalTimeout, done: done})
 		})
 	}
 }
@@ -174,7 +175,7 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 
 // keepsForBeat reports whether a write gets the same stamp if it waits for the beat.
 func (r *replica) keepsForBeat() bool {
-	return r.readers.closesAhead() && r.host.settings.Lead >= leastLead
+	return r.readers.closesAhead() && r.host.settings.Lead >= leastLead && !r.readers.control.isWaitedFor()
 }
 
 // ledReplica returns a range's usable replica, if any, and a refusal unless that

@@ -127,7 +127,7 @@ func (h *Host) wakeLeadersAt(at time.Duration) {
 
 func (h *Host) wakeLeaders() {
 	for _, r := range h.ordered {
-		if l := r.leading; l != nil && (l.closeTo > l.closing || l.closeAt != 0 || l.opening != nil) {
+		if l := r.leading; l != nil && (l.closeTo > l.closing || l.closeAt != 0 || l.opening != nil || r.answers.askAt != 0) {
 			r.markDirty()
 		}
 	}
@@ -150,7 +150,7 @@ func (r *replica) releaseCommitted() {
 	l, done := r.leading, 0
 	for ; done < len(l.unreleased) && l.unreleased[done].last <= l.committed && l.unreleased[done].floor >= l.closing; done++ {
 		l.releasedAt, l.commitTook = r.host.now, r.host.now-l.unreleased[done].proposedAt
-		r.readers.control.commitTime.add(l.commitTook)
+		r.readers.control.timeCommit(l.unreleased[done].proposedAt, r.host.now)
 	}
 	l.unreleased = slices.Delete(l.unreleased, 0, done)
 	released := l.committed
@@ -181,7 +181,7 @@ func (r *replica) postponePassed() {
 	for _, later := range l.unreleased {
 		all.pinned = min(all.pinned, later.pinned)
 	}
-	control.commitTime.add(took)
+	control.timeCommit(all.proposedAt, h.now)
 	h.postponements.Add(1)
 	all.last, all.proposedAt = l.proposed, h.now
 	l.unreleased, l.floor = append(l.unreleased[:0], all), all.floor

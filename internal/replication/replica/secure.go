@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"shoal/internal/clock"
 	"shoal/internal/values/topology"
 )
 
@@ -17,8 +19,8 @@ import (
 //   - So many voters hold it that no majority is without it, even if one of them forgets. That costs no message.
 //   - A majority has logged that it is committed. That takes a second round, and needs no leader.
 
-// spreadWait is how long the slower voters get before the second round starts.
-const spreadWait = tickInterval / 2
+// repeatSecuringAfter is how long the second round may take before it is repeated.
+const repeatSecuringAfter = tickInterval / 2
 
 // securer holds the answers to applied writes until they are secure, and helps other replicas with theirs.
 type securer struct {
@@ -27,10 +29,10 @@ type securer struct {
 	held []heldEntry
 	// logged holds the commit index that each member is known to have on disk.
 	logged map[topology.ReplicaID]uint64
-	// hasty says that the second round was the quicker way last time, so the next starts at once.
+	// hasty says that the second round was the quicker way last time, so the slower voters are not waited for.
 	hasty bool
-	// askAt is when the second round starts, or is repeated.
-	askAt time.Duration
+	// askAt, unless it is 0, is when the next second round starts. The last did so at askedAt.
+	askAt, askedAt time.Duration
 
 	// asker waits for this replica to log a commit index of wanted, and has been promised told.
 	asker        topology.NodeID
@@ -45,13 +47,40 @@ type heldEntry struct {
 }
 
 func (s *securer) hold(e heldEntry) {
-	r := s.replica
 	if len(s.held) == 0 {
-		s.askAt = r.host.now + spreadWait
+		s.askAt = 0
 	}
 	s.held = append(s.held, e)
-	if s.release(); s.hasty && len(s.held) > 0 {
+	if s.release(); len(s.held) > 0 {
+		s.askAt = lowest(s.askAt, s.replica.host.now+s.patienceFor(&e))
+		s.askIfDue()
+	}
+}
+
+// patienceFor returns how long the slower voters get for an entry. That is what the second round would take, or
+// what leaves it time to end before the entry's stamp is due.
+func (s *securer) patienceFor(e *heldEntry) (patience time.Duration) {
+	r := s.replica
+	round := r.readers.control.commitTime
+	if !s.hasty {
+		patience = min(round.mean, repeatSecuringAfter)
+	}
+	now, stamp := r.host.clock.Estimate(), e.outcomes[0].stamp
+	if now == 0 || stamp <= now || slices.ContainsFunc(e.proposals, func(p proposal) bool { return p.urgent }) {
+		return patience
+	}
+	return max(patience, min(time.Duration(stamp-now)*clock.Tick, r.host.settings.Lead)-2*round.mean)
+}
+
+func (s *securer) askIfDue() {
+	switch h := s.replica.host; {
+	case s.askAt == 0:
+	case len(s.held) == 0:
+		s.askAt = 0
+	case h.now >= s.askAt:
 		s.ask()
+	default:
+		h.wakeLeadersAt(s.askAt)
 	}
 }
 
@@ -68,7 +97,7 @@ func (s *securer) release() {
 		default:
 			return
 		}
-		s.held, s.askAt = slices.Delete(s.held, 0, 1), r.host.now+spreadWait
+		s.held = slices.Delete(s.held, 0, 1)
 		for i := range e.proposals {
 			r.host.answer(&e.proposals[i], e.outcomes[i].stamp, e.outcomes[i].result, nil)
 		}
@@ -95,7 +124,7 @@ func (s *securer) isSpread(index uint64) bool {
 // ask starts the second round for all that is held.
 func (s *securer) ask() {
 	r, index := s.replica, s.held[len(s.held)-1].index
-	s.askAt = r.host.now + spreadWait
+	s.askAt, s.askedAt = 0, r.host.now
 	for _, m := range r.state.members {
 		switch {
 		case !m.Role.Votes() || s.logged[m.ID] >= index:
@@ -143,6 +172,7 @@ func (s *securer) advance() {
 		s.logCommit(func(commit uint64) { r.tell(asker, message{kind: kindCommitLogged, index: commit}) })
 	}
 	s.release()
+	s.askIfDue()
 }
 
 func (s *securer) tick() {
@@ -154,7 +184,7 @@ func (s *securer) tick() {
 		return
 	}
 	r.activate()
-	if r.host.now >= s.askAt {
+	if r.host.now >= cmp.Or(s.askAt, s.askedAt+repeatSecuringAfter) {
 		s.ask()
 	}
 }

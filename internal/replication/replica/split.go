@@ -93,7 +93,7 @@ func (r *replica) applySplit(c *command) {
 		for i := 1; i < len(pieces); i++ {
 			child := h.newReplica(pieces[i], data[i])
 			child.readers.aheadUntil, child.readers.demand.Stamp = r.readers.aheadUntil, r.readers.demand.Stamp
-			child.readers.control = leadControl{margin: r.readers.control.margin, commitTime: r.readers.control.commitTime, roundTrip: r.readers.control.roundTrip}
+			child.readers.control = r.readers.control.forPiece()
 			child.activeUntil, child.fedUntil = r.activeUntil, r.fedUntil
 			h.add(child)
 			child.launch()

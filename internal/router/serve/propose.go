@@ -153,6 +153,9 @@ func (srv *Server) proposeTo(local *replica.Local, request *protocol.WriteReques
 		answer(&protocol.WriteReply{Result: queued.Encode()})
 		return
 	}
+	kind, _ := command.KindOf(encoded)
+	request.Urgent = request.Urgent || kind == command.Commit && srv.commits.succeeds(request.Span.Start, request.Floor)
+	request.Patient = request.Patient && !local.IsWaitedFor()
 	proposal := replica.Proposal{
 		Range: local.Range.ID, Floor: request.Floor, Command: allowed.command, Span: request.Span, Urgent: request.Urgent, Interim: request.Interim,
 		Patient: request.Patient, Yields: command.Yields(allowed.command), ReliesOn: command.ReliesOn,
@@ -169,7 +172,9 @@ func (srv *Server) proposeTo(local *replica.Local, request *protocol.WriteReques
 			reply.Outcome = protocol.WriteUnknown
 		} else {
 			srv.config.Meter.RecordWrite(proposal.Range, request.Span, request.Count)
-			applied(result)
+			if applied(result); kind == command.Commit {
+				srv.commits.note(request.Span.Start, stamp)
+			}
 		}
 		answer(&reply)
 	})

@@ -95,6 +95,7 @@ type Server struct {
 	lent     lentSensors
 	queues   queues.Queues
 	offers   *offers.Line
+	commits  successions
 	held     *reorder.Buffer
 	late     latePace
 	servings sync.Pool

@@ -16,6 +16,7 @@ import (
 	"shoal/internal/router/gather"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/cpu"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -243,8 +244,8 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 // log gets commands logged, and raises the floor past them.
 func (c *commit) log(ctx context.Context, work *Changes) (doubtful bool, err error) {
 	j := gather.Write{Commands: work, Floor: c.floor, Interim: c.large, Large: c.patient, Bulk: c.patient, Whole: work.whole, KeepsPlace: c.keepsPlace(ctx)}
-	// A patient client's commit of one step goes at the beat, until it has met a rival.
-	j.Urgent = !j.Whole || backend.TimesheetOf(ctx).Contended.Load() || !c.coordinator.asker.MayKeep(ctx)
+	// A patient client's commit of one step goes at the beat, unless it has met a rival or the client is behind.
+	j.Urgent = !j.Whole || backend.TimesheetOf(ctx).Contended.Load() || wait.Follows(ctx) || !c.coordinator.asker.MayKeep(ctx)
 	err = c.coordinator.asker.Write(ctx, &j, work.Span())
 	c.floor = max(c.floor, j.Highest)
 	return j.Doubtful, err

@@ -164,7 +164,7 @@ func (a *api) authorise(role catalog.Role, serve func(http.ResponseWriter, *http
 		arrived := time.Now().Add(-conn.queued)
 		defer func() { conn.answeredAt = time.Now() }()
 		if !conn.answeredAt.IsZero() {
-			conn.rhythm.Note(arrived.Sub(conn.answeredAt))
+			conn.rhythm.Note(arrived.Sub(conn.answeredAt), 0)
 		}
 		judge, current, err := a.catalogFor(r.Context(), role, arrived)
 		if err != nil {

@@ -310,7 +310,7 @@ func (c *connection) Read(into []byte) (int, error) {
 		c.session.NoteInput(arrived, read, released)
 		if !c.readyAt.IsZero() {
 			// Input may lie unread for a round.
-			c.rhythm.Note(arrived.Sub(c.readyAt) - clock.Full.Round())
+			c.rhythm.Note(arrived.Sub(c.readyAt), clock.Full.Round())
 			c.readyAt = time.Time{}
 		}
 		if job := &c.raw.Job; job.Waited >= admission.LateFrom {

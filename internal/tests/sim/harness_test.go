@@ -22,7 +22,7 @@ import (
 // Its times are simulated, so limits on them hold on any machine.
 type scene struct {
 	*simulation
-	t *testing.T
+	t testing.TB
 }
 
 // stage runs script as a client, and then audits the cluster as Run does.
@@ -31,7 +31,7 @@ func stage(t *testing.T, nodes int, script func(*scene), adjust ...func(*setup))
 	stageFrom(t, *firstSeed, nodes, script, adjust...)
 }
 
-func stageFrom(t *testing.T, seed uint64, nodes int, script func(*scene), adjust ...func(*setup)) {
+func stageFrom(t testing.TB, seed uint64, nodes int, script func(*scene), adjust ...func(*setup)) {
 	t.Helper()
 	var trace io.Writer
 	if *narrate {

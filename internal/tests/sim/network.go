@@ -69,7 +69,11 @@ func (c *simulation) latency(from, to *node) time.Duration {
 // replicaPort is a replica.Network.
 type replicaPort struct{ port }
 
-func (p replicaPort) Send(to topology.NodeID, frame []byte)     { _ = p.send(to, frame) }
+func (p replicaPort) Send(to topology.NodeID, frame []byte) {
+	p.from.cluster.replicaFrames++
+	_ = p.send(to, frame)
+}
+
 func (p replicaPort) SendBulk(to topology.NodeID, frame []byte) { _ = p.send(to, frame) }
 
 // SendWithin may be overtaken by later frames, which a real link would not let them do.

@@ -184,6 +184,8 @@ type simulation struct {
 	stalledUntil time.Duration
 
 	weather weather
+	// replicaFrames counts those that replicas and read replicas have sent.
+	replicaFrames int
 	// cuts counts the faults that block each link, and replicaCuts those that block only the replicas' frames.
 	cuts, replicaCuts map[link]int
 	// refuseMessage and loseMessage, if set, choose messages of the router that are not sent, or never arrive.
