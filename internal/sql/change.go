@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/jackc/pgerrcode"
 
@@ -52,6 +53,8 @@ type change struct {
 	returns bool
 	// repeatable is set if the rows can be worked out again after the statement has ended.
 	repeatable bool
+	// updatedLast says that the plan's last upsert of one row found its key taken.
+	updatedLast *atomic.Bool
 }
 
 // newChange takes the program of bound.Query.
@@ -66,8 +69,9 @@ func newChange(from *catalog.Catalog, bound *bind.Statement, whole *program) *ch
 	c := &change{
 		Change: b, query: whole, keeping: cmp.Or(optional(b.Query), whole), revision: optional(b.Revision), key: optional(b.Key), returning: optional(b.Returning),
 		kept: keptPrograms(b.Kept), literals: &bound.Literals, returns: bound.Result != nil,
-		uses:       newDependencies(from, append(slices.Clip(bound.Relations), b.Table.Name)),
-		repeatable: dependsOnlyOnInput(b.Revision) && dependsOnlyOnInput(b.Returning),
+		uses:        newDependencies(from, append(slices.Clip(bound.Relations), b.Table.Name)),
+		repeatable:  dependsOnlyOnInput(b.Revision) && dependsOnlyOnInput(b.Returning),
+		updatedLast: new(atomic.Bool),
 	}
 	if b.Kind == bind.Insert {
 		c.query = c.keeping
@@ -354,7 +358,7 @@ func (c *change) write(x *execution, proposed []*rowChange) ([]*rowChange, error
 }
 
 // commit saves the changes of a statement that is a whole transaction. It assumes that old rows
-// are still the newest, and that an INSERT's keys are free.
+// are still the newest, and as a rule that an INSERT's keys are free.
 func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChange, err error) {
 	if c.Kind == bind.Update {
 		taken, err := c.findTaken(x, proposed)
@@ -366,14 +370,11 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 		}
 	}
 	x.session.recent = sharedSnapshot{}
-	known, ruled := commit.StoredRows{}, c.Table.Rules.Any()
-	if ruled && c.Kind == bind.Insert {
-		// A row that will not be inserted must have no entries.
-		if known, err = c.findTaken(x, proposed); err != nil {
-			return nil, err
-		}
+	known, err := c.findTakenFirst(x, proposed)
+	if err != nil {
+		return nil, err
 	}
-	heldBytes := x.session.transaction.heldBytes
+	heldBytes, ruled := x.session.transaction.heldBytes, c.Table.Rules.Any()
 	// A row must not become visible before the counter that numbered it.
 	if request := backend.TimesheetOf(x.ctx); request != nil && x.snapshot.Stamp != 0 && !x.draws.HasChanged() {
 		request.Snapshot.Store(new(x.snapshot))
@@ -420,7 +421,23 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 		}
 		return mutations, err
 	})
+	if c.upsertsOne(proposed) {
+		c.updatedLast.Store(known[proposed[0].newID] != nil)
+	}
 	return changes, err
+}
+
+func (c *change) upsertsOne(proposed []*rowChange) bool {
+	return c.OnConflict == bind.DoUpdate && len(proposed) == 1
+}
+
+// findTakenFirst is findTaken for a lone INSERT that should not assume its keys to be free. With rules, a row that will not be
+// inserted must have no entries. And an upsert that is likely to update would need a whole commit to learn what a read tells it.
+func (c *change) findTakenFirst(x *execution, proposed []*rowChange) (commit.StoredRows, error) {
+	if c.Kind == bind.Insert && (c.Table.Rules.Any() || c.upsertsOne(proposed) && c.updatedLast.Load()) {
+		return c.findTaken(x, proposed)
+	}
+	return commit.StoredRows{}, nil
 }
 
 // mutations returns the net change of each row. Unless a change takes a key, no two concern one row.

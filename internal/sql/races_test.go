@@ -112,3 +112,23 @@ func TestTimeLostToOtherTransactionsIsAConflict(t *testing.T) {
 		expectCode(t, err, code)
 	}
 }
+
+func TestAnUpsertThatKeepsUpdatingTakesOneCommitAndStillMeetsItsRivals(t *testing.T) {
+	const upsert = "INSERT INTO u VALUES (1, 1) ON CONFLICT (k) DO UPDATE SET n = u.n + 1 RETURNING n"
+	c, commits := sqltest.New(t), 0
+	s := meddling{c, func(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+		commits++
+		return c.Save(ctx, mutations, backend.Author{})
+	}}.session(t)
+	s.Must("CREATE TABLE u (k int PRIMARY KEY, n int)")
+	expect(t, s, upsert, "1")
+	expect(t, s, upsert, "2")
+	commits = 0
+	if expect(t, s, upsert, "3"); commits != 1 {
+		t.Errorf("it took %d commits", commits)
+	}
+	once(t, c, "UPDATE u SET n = 10")
+	expect(t, s, upsert, "11")
+	once(t, c, "DELETE FROM u")
+	expect(t, s, upsert, "1")
+}
