@@ -118,7 +118,7 @@ func (c *Controller) Admit(t *Ticket, w Work) error {
 	inside, favoured := t.inside, t.favoured || w.Kind == Scan && w.Begun
 	switch {
 	case w.Kind == LateStatement:
-		if now := c.now(); c.line.refuses(now, w.Age, c.lineState(), c.behindAt(now)) {
+		if now := c.now(); c.line.refuses(w.Age, c.lineState(now)) {
 			c.refusedAt.Store(int64(now))
 			return c.Shed()
 		}
@@ -186,9 +186,10 @@ func (c *Controller) behindAt(now time.Duration) time.Duration {
 	return c.arrears.reckon(now, c.Backlog())
 }
 
-func (c *Controller) lineState() (state lineState) {
+func (c *Controller) lineState(now time.Duration) lineState {
 	line := c.cpu.Line()
-	if state.waiting, state.begun = line.Counts(); state.waiting >= crowdedPerCore*c.cores {
+	state := lineState{progress: progress{now, c.arrears.ended.Load()}, crowded: crowdedPerCore * c.cores, behindAt: c.behindAt(now)}
+	if state.waiting, state.filledAt = line.Length(); state.waiting >= state.crowded {
 		state.backlog = line.Backlog()
 	}
 	return state

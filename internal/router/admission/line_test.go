@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,10 +19,13 @@ const (
 	clientTimeout = 2 * time.Second
 )
 
-// steadyRuntime has no collector, and no other work to yield to.
-type steadyRuntime struct{ cpu.Runtime }
+// steadyRuntime has no collector, and no other work to yield to than a pause.
+type steadyRuntime struct {
+	cpu.Runtime
+	pause *atomic.Int64
+}
 
-func (steadyRuntime) Yield()           {}
+func (r steadyRuntime) Yield()         { time.Sleep(time.Duration(r.pause.Swap(0))) }
 func (steadyRuntime) Collecting() bool { return false }
 
 // pooledNode is a node of one core, whose clients keep their queues in pools of connections.
@@ -30,10 +34,14 @@ type pooledNode struct {
 	ctx     context.Context
 	began   time.Time
 	running sync.WaitGroup
+	// pause holds the line up once, as a collection or the machine's host does.
+	pause *atomic.Int64
 
 	mutex sync.Mutex
 	// No statement reaches the node before stalledUntil.
 	stalledUntil time.Time
+	// refusalCost and mostWait are set before the first pool connects. A pool drops what has waited that long for a connection.
+	refusalCost, mostWait time.Duration
 }
 
 // tally is what became of the statements that were due in one second.
@@ -50,7 +58,9 @@ type pool struct {
 func withPooledNode(t *testing.T, test func(*pooledNode)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		n := &pooledNode{Controller: New(1, 1, sched.New(), cpu.New(1, steadyRuntime{cpu.RealRuntime()})), ctx: ctx, began: time.Now()}
+		runtime := steadyRuntime{cpu.RealRuntime(), new(atomic.Int64)}
+		n := &pooledNode{Controller: New(1, 1, sched.New(), cpu.New(1, runtime)), pause: runtime.pause, ctx: ctx, began: time.Now()}
+		n.refusalCost, n.mostWait = answerCost/8, clientTimeout
 		test(n)
 		cancel()
 		n.running.Wait()
@@ -59,7 +69,7 @@ func withPooledNode(t *testing.T, test func(*pooledNode)) {
 	})
 }
 
-// ask runs one statement, and reports whether it was answered. A refusal takes an eighth as long.
+// ask runs one statement, and reports whether it was answered.
 func (n *pooledNode) ask(user string) bool {
 	n.mutex.Lock()
 	stall := time.Until(n.stalledUntil)
@@ -68,7 +78,7 @@ func (n *pooledNode) ask(user string) bool {
 	job, answered := &cpu.Job{User: user}, make(chan bool)
 	job.Run = func() {
 		var read Ticket
-		admitted, cost := job.Waited < LateFrom || n.Admit(&read, Work{Kind: LateStatement, Age: job.Waited}) == nil, answerCost/8
+		admitted, cost := job.Waited < LateFrom || n.Admit(&read, Work{Kind: LateStatement, Age: job.Waited}) == nil, n.refusalCost
 		if admitted {
 			admitted, cost = n.Admit(&read, Work{Kind: Read}) == nil, answerCost
 		}
@@ -95,7 +105,7 @@ func (n *pooledNode) connect(user string, connections int, restless bool) *pool 
 						return
 					}
 				}
-				if time.Since(due) < clientTimeout {
+				if time.Since(due) < n.mostWait {
 					answered := n.ask(user)
 					n.mutex.Lock()
 					p.seconds[due.Sub(n.began)/time.Second].add(answered, time.Since(due))
@@ -193,4 +203,46 @@ func TestClientsThatAskAgainAtOnceDoNotSpendTheNodeOnRefusals(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The line is served in the order of arrival, so whatever holds it up makes all that wait in it late.
+func TestPausesInAnOverloadCostOnlyTheirOwnTimeAndDoNotProlongIt(t *testing.T) {
+	withPooledNode(t, func(n *pooledNode) {
+		n.running.Go(func() {
+			for n.ctx.Err() == nil {
+				time.Sleep(65 * time.Millisecond)
+				n.pause.Store(int64(3 * LateFrom / 2))
+			}
+		})
+		const left = peak * 50 / 65
+		p := n.connect("", peak/4, false)
+		p.offer(peak/2, 3)
+		p.offer(left*3/2, 6)
+		p.offer(peak/2, 3)
+		if during := n.sum(p, 5, 9); during.answered < 4*left*9/10 {
+			t.Errorf("in 4 s of overload: %+v", during)
+		}
+		if after := n.sum(p, 10, 12); after.refused > 0 {
+			t.Errorf("from a second after it: %+v", after)
+		}
+	})
+}
+
+func TestANodeThatCouldOnlyRefuseAnswersInstead(t *testing.T) {
+	withPooledNode(t, func(n *pooledNode) {
+		n.refusalCost, n.mostWait = answerCost/5, clientTimeout/2
+		p := n.connect("", peak/4, false)
+		p.offer(peak/4, 3)
+		p.offer(4*peak, 10)
+		p.offer(peak/4, 4)
+		if during := n.sum(p, 3, 13); during.answered < 10*peak*8/10 {
+			t.Errorf("in 10 s of overload: %+v", during)
+		}
+		// The next overload is judged by itself.
+		p.offer(peak*3/2, 5)
+		time.Sleep(time.Second)
+		if next := n.sum(p, 20, 22); next.answered < 2*peak*8/10 || next.slowest > longLine {
+			t.Errorf("in the next: %+v", next)
+		}
+	})
 }

@@ -64,6 +64,8 @@ type arrears struct {
 	behindAt atomic.Int64
 
 	mutex sync.Mutex
+	// endedThen is what was read.
+	endedThen int64
 	// usual is how many end in a second while nothing queues, as watched for so long.
 	usual, owed float64
 	watched     time.Duration
@@ -75,7 +77,9 @@ func (a *arrears) reckon(now, backlog time.Duration) (behindAt time.Duration) {
 	if elapsed := now - time.Duration(last); elapsed >= reckonInterval && a.reckonedAt.CompareAndSwap(last, int64(now)) {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		ended, expected := float64(a.ended.Swap(0)), a.usual*min(elapsed, mostPatience).Seconds()
+		fresh := a.ended.Load() - a.endedThen
+		a.endedThen += fresh
+		ended, expected := float64(fresh), a.usual*min(elapsed, mostPatience).Seconds()
 		if backlog < busyBacklog {
 			// A stall counts as one interval, however long it was.
 			a.watched = min(a.watched+reckonInterval, usualWindow)

@@ -37,7 +37,8 @@ type Line struct {
 	// users has those whose jobs wait, and users[turn] goes next.
 	users         []userJobs
 	turn, waiting int
-	begun         uint64
+	// filledAt is when it was last empty.
+	filledAt time.Duration
 	// longest is the most that have waited since the last call of demand.
 	longest int
 	// slowest is the longest that a job has waited since the last call of takeSlowest.
@@ -89,7 +90,7 @@ func (l *Line) Add(jobs []*Job, hurried bool) {
 	defer l.mu.Unlock()
 	now := l.runtime.Now()
 	if l.waiting == 0 {
-		l.movedAt, l.pausedAt = now, now
+		l.filledAt, l.movedAt, l.pausedAt = now, now, now
 	}
 	for _, job := range jobs {
 		job.added = now
@@ -116,11 +117,11 @@ func (l *Line) Add(jobs []*Job, hurried bool) {
 // Backlog estimates how long it will take to begin all the jobs that wait.
 func (l *Line) Backlog() time.Duration { return time.Duration(l.backlog.Load()) }
 
-// Counts returns how many jobs wait, and how many have ever begun.
-func (l *Line) Counts() (waiting int, begun uint64) {
+// Length returns how many jobs wait, and since when some have, by the line's own time.
+func (l *Line) Length() (waiting int, since time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.waiting, l.begun
+	return l.waiting, l.filledAt
 }
 
 // demand returns how many threads the line has lately kept busy. Another must read the next batch meanwhile.
@@ -255,7 +256,7 @@ func (l *Line) take(r *runner) (_ *Job, parks bool) {
 		l.overdue.Stop()
 	}
 	job := l.nextLocked()
-	job.Waited, l.begun = now-job.added, l.begun+1
+	job.Waited = now - job.added
 	l.slowest = max(l.slowest, job.Waited)
 	return job, false
 }
