@@ -32,6 +32,7 @@ import (
 	"time"
 
 	"shoal/internal/clock"
+	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/admission"
@@ -228,9 +229,9 @@ func (r *Router) Disconnected(node topology.NodeID) {
 // Backlog estimates how long a cheap read would now wait for its turn on this node.
 func (r *Router) Backlog() time.Duration { return r.admission.Backlog() }
 
-// AdmitLate admits an admission.LateStatement that has waited so long.
-func (r *Router) AdmitLate(waited time.Duration) error {
-	return r.admission.Admit(new(admission.Ticket), admission.Work{Kind: admission.LateStatement, Age: waited})
+// AdmitLate admits an admission.LateStatement.
+func (r *Router) AdmitLate(late backend.LateQueries) error {
+	return r.admission.Admit(new(admission.Ticket), admission.Work{Kind: admission.LateStatement, Age: late.Waited, Behind: late.Count - 1, Abandoned: late.Abandoned})
 }
 
 // Stats counts what a Router has done since it started.

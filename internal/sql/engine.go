@@ -17,7 +17,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -75,8 +74,8 @@ type Config struct {
 	DiskFull func() bool
 	// DescribeWait, if set, returns backend.DescribeWait of the cluster's nodes.
 	DescribeWait func() string
-	// AdmitLate, if set, may refuse a plain query that has waited long to begin.
-	AdmitLate func(waited time.Duration) error
+	// AdmitLate, if set, may refuse plain queries that have waited long to begin.
+	AdmitLate func(backend.LateQueries) error
 	// Observe, if set, is called after each statement, on the goroutine that ran it.
 	Observe func(monitor.Statement)
 	// Monitor, if set, has this node's rows of the views of statements.

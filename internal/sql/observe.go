@@ -11,7 +11,6 @@ import (
 	"shoal/internal/system/monitor"
 	"shoal/internal/system/waits"
 	"shoal/internal/values/sqlstate"
-	"shoal/internal/values/types"
 )
 
 // NoteInput says when the client's latest input reached the machine, when the node read it, and when the clock had answered
@@ -23,68 +22,10 @@ func (s *Session) NoteInput(arrived, read, answered time.Time) {
 	}
 }
 
-// MarkLate follows NoteInput. The next statement must then be admitted if it is a plain query, and its transaction has nothing to lose.
-func (s *Session) MarkLate(waited time.Duration) { s.input.late = waited }
-
-// IsLate reports whether MarkLate still holds.
-func (s *Session) IsLate() bool { return s.input.late > 0 }
-
 type input struct {
 	arrived, read, answered time.Time
-	late                    time.Duration
-}
-
-// shed returns the refusal of a statement that is late, if the node has no room for it.
-func (x *execution) shed(p *Prepared) error {
-	if t := &x.session.transaction; x.session.input.late == 0 || t.failed || t.hasBegun() || x.config().AdmitLate == nil {
-		return nil
-	}
-	if x.catalog = x.config().Schema.Catalog(); x.replan(p) != nil || !p.statement.onlyReads {
-		return nil
-	}
-	// The client's next input will be like this one, and should wait for a batch too.
-	x.session.tookSnapshot = true
-	return x.config().AdmitLate(x.session.input.late)
-}
-
-// ShedText is the refusal that running a text would end in, for a session that is between transactions, at a fraction of the cost. It may miss one.
-func (s *Session) ShedText(text string) error {
-	if len(text) >= largeTextBytes || types.CheckString(text) != nil {
-		return nil
-	}
-	source := &s.scanned
-	source.Borrow()
-	defer source.Release()
-	if _, found := source.Scan(text, 0); !found || !s.engine.cache.onlyReads(source.Shape) {
-		return nil
-	}
-	refusal := s.shedUnseen()
-	if refusal != nil {
-		s.CloseStatement("")
-	}
-	return refusal
-}
-
-// ShedStatement is ShedText for a prepared statement.
-func (s *Session) ShedStatement(name string) error {
-	if p := s.statements[name]; p == nil || p.statement == nil || !p.statement.onlyReads {
-		return nil
-	}
-	return s.shedUnseen()
-}
-
-// shedUnseen refuses a plain query that has no execution, or else admits it.
-func (s *Session) shedUnseen() error {
-	config, late := &s.engine.config, s.input.late
-	if s.input.late = 0; late == 0 || config.AdmitLate == nil {
-		return nil
-	}
-	s.tookSnapshot = true
-	refusal := config.AdmitLate(late)
-	if refusal != nil && config.Monitor != nil {
-		config.Monitor.CountShed()
-	}
-	return refusal
+	// late is how long it waited in line, until it has been admitted.
+	late time.Duration
 }
 
 // hasBegun reports whether a refusal would undo earlier statements.

@@ -457,7 +457,7 @@ func TestAStatementsDeadlineRunsWhileItWaitsInLine(t *testing.T) {
 
 func TestOnlyAPlainQueryIsRefusedAsExcess(t *testing.T) {
 	c := sqltest.New(t)
-	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c, AdmitLate: func(time.Duration) error { return backend.OutOfTime() }})
+	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c, AdmitLate: func(backend.LateQueries) error { return backend.OutOfTime() }})
 	s := c.Session(t)
 	for i, text := range []string{"TABLE equipment", "TABLE pg_stat_activity", "BEGIN", "INSERT INTO equipment (plant, line, device) VALUES ('p', 'l', 'd')", "TABLE equipment", "COMMIT"} {
 		s.MarkLate(time.Second)

@@ -69,6 +69,14 @@ func (s Snapshot) CheckKeeping(readings []Reading) error {
 // SnapshotFunc returns a snapshot that has already been asked for, waiting for it if need be.
 type SnapshotFunc func(ctx context.Context) (Snapshot, error)
 
+// LateQueries is plain queries of one input, which has waited long to begin.
+type LateQueries struct {
+	Count  int
+	Waited time.Duration
+	// Abandoned says that their client has canceled them meanwhile, or has hung up.
+	Abandoned bool
+}
+
 // Reader runs queries.
 type Reader interface {
 	Snapshot(ctx context.Context) (Snapshot, error)

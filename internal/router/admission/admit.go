@@ -57,6 +57,9 @@ type Work struct {
 	Age, Worked time.Duration
 	// Begun marks a read for a write, or for a transaction that a refusal would undo. It is refused only among a crowd of its like.
 	Begun bool
+	// A LateStatement has Behind more in its input, which share its fate. It is Abandoned if its client has canceled it, or hung up.
+	Behind    int
+	Abandoned bool
 }
 
 // Ticket is the place of admitted work. The zero value has none. It belongs to one goroutine at a time.
@@ -118,11 +121,7 @@ func (c *Controller) Admit(t *Ticket, w Work) error {
 	inside, favoured := t.inside, t.favoured || w.Kind == Scan && w.Begun
 	switch {
 	case w.Kind == LateStatement:
-		if now := c.now(); c.line.refuses(w.Age, c.lineState(now)) {
-			c.refusedAt.Store(int64(now))
-			return c.Shed()
-		}
-		return nil
+		return c.admitLate(w)
 	case w.Kind != Scan:
 		if w.Kind == Read {
 			c.allowance.NoteRead()
@@ -158,6 +157,18 @@ func (c *Controller) Admit(t *Ticket, w Work) error {
 	}
 	*t = Ticket{c, w.Kind, w.User, inside, favoured}
 	return nil
+}
+
+func (c *Controller) admitLate(w Work) error {
+	if !w.Abandoned {
+		now := c.now()
+		if !c.line.refuses(w.Age, c.lineState(now)) {
+			return nil
+		}
+		c.refusedAt.Store(int64(now))
+	}
+	c.shedCount.Add(uint64(w.Behind))
+	return c.Shed()
 }
 
 // enter admits a new scan to its queue, which is nil if it is costly.

@@ -16,10 +16,10 @@ const (
 	// The line stands once it would take longLine, with over crowdedPerCore waiting for each core. It then has room for half of that.
 	longLine, crowdedPerCore = 100 * time.Millisecond, 96
 	// After mostInARow refusals, one statement is let in however long the line is.
-	mostInARow = 15
+	mostInARow = 31
 	// Refusing should leave the node keptShare of its peak. It may fall short of that by mostShortfall of work, to drain the
 	// pools. If they have not drained by then, too much is offered or clients ask again at once, and a rest follows.
-	keptShare, mostShortfall, rest = 0.6, 600 * time.Millisecond, 15 * time.Second
+	keptShare, mostShortfall, rest = 0.4, 600 * time.Millisecond, 15 * time.Second
 	// period is how often that is reckoned.
 	period = 100 * time.Millisecond
 	// hopeless is a wait that leaves a read too little of its deadline.

@@ -82,8 +82,9 @@ type connection struct {
 	// skipping is set from an error in the extended protocol until the next Sync.
 	skipping bool
 
-	mu     sync.Mutex
-	cancel context.CancelCauseFunc
+	mu         sync.Mutex
+	cancel     context.CancelCauseFunc
+	canceledAt time.Time
 	// idle is set while the client is between transactions and has sent nothing.
 	idle    bool
 	closing bool

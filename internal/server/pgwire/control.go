@@ -9,10 +9,11 @@ import (
 
 // A connection is an activity.Client, and an poller.Waiter once it has a session.
 
-// Cancel ends the statement that is running.
+// Cancel ends the statement that is running, or a plain query that waits long in line.
 func (c *connection) Cancel(cause error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.canceledAt = time.Now()
 	c.cancel(cause)
 }
 

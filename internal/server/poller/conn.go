@@ -223,6 +223,10 @@ func (c *Conn) fill(from *watcher, b *batch, late bool) bool {
 		c.count, c.err = cpu.ReadNow(uintptr(c.fd), scratch)
 		c.arrived, c.taken, c.rested, c.brimming = append(c.arrived[:0], scratch[:c.count]...), 0, true, c.count == len(scratch)
 		c.likeness = likenessOf(scratch[:c.count])
+		if c.count == 0 && !errors.Is(c.err, syscall.EAGAIN) {
+			// A client that has left keeps its seat until its job has run, so that does not wait behind its user's others.
+			c.Job.User = ""
+		}
 	case c.into != nil:
 		c.count, c.err = cpu.ReadNow(uintptr(c.fd), c.into)
 	default:

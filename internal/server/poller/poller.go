@@ -87,9 +87,10 @@ func (in *Intake) Close() {
 	in.config.Line.Dismiss()
 }
 
-// Adopt takes a socket away from Go's network poller. It closes socket, also if it fails.
+// Adopt takes a socket away from Go's network poller. It closes socket, also if it fails. It is slow while the line is long.
 func (in *Intake) Adopt(socket *net.TCPConn) (*Conn, error) {
 	defer socket.Close()
+	in.config.Line.MeterNewcomer()
 	fd, err := duplicate(socket)
 	if err != nil {
 		return nil, err

@@ -17,6 +17,8 @@ const (
 	borrowFrom = 4 * time.Millisecond
 	// No runner is replaced while queuedPerCore jobs for each core wait for a turn. The next would only join them.
 	queuedPerCore = 8
+	// From a backlog of meterFrom, each core takes one new client in newcomerGap.
+	meterFrom, newcomerGap = 10 * time.Millisecond, 2 * time.Millisecond
 	// maxSpareRunners bounds those that are kept for their stacks.
 	maxSpareRunners = 256
 )
@@ -116,6 +118,14 @@ func (l *Line) Add(jobs []*Job, hurried bool) {
 
 // Backlog estimates how long it will take to begin all the jobs that wait.
 func (l *Line) Backlog() time.Duration { return time.Duration(l.backlog.Load()) }
+
+// MeterNewcomer is for a loop that accepts clients. Logins do not wait in line, and each costs several queries. Clients that connect
+// again when a query is late would otherwise take all the cores, and so make every query late.
+func (l *Line) MeterNewcomer() {
+	if l.Backlog() >= meterFrom {
+		l.runtime.Sleep(newcomerGap / time.Duration(l.cores))
+	}
+}
 
 // Length returns how many jobs wait, and since when some have, by the line's own time.
 func (l *Line) Length() (waiting int, since time.Duration) {

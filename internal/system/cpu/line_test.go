@@ -145,3 +145,19 @@ func TestAStallDoesNotTurnTheLineIntoGoroutines(t *testing.T) {
 		}
 	})
 }
+
+func TestNewcomersAreMeteredOnlyWhileTheLineIsLong(t *testing.T) {
+	for jobs, metered := range map[int]bool{jobsPerRunner: false, 2000: true} {
+		var longest atomic.Int64
+		runAll(t, jobsOf("a", jobs), false, func(line *Line, _ *Job) {
+			time.Sleep(brief)
+			began := time.Now()
+			if line.MeterNewcomer(); time.Since(began) > 0 {
+				longest.Store(int64(time.Since(began)))
+			}
+		})
+		if got := time.Duration(longest.Load()); (got == newcomerGap/lineCores) != metered {
+			t.Errorf("beside %d jobs a newcomer waited %v", jobs, got)
+		}
+	}
+}

@@ -217,12 +217,12 @@ func (m *Monitor) ObserveWrite(status, refusedLines int, s Statement) {
 	m.count(&s, false)
 }
 
-// CountShed counts a query that was refused for overload, and is not observed.
-func (m *Monitor) CountShed() {
-	m.statementErrors.WithLabelValues(sqlstate.Overloaded).Inc()
+// CountShed counts queries that were refused for overload, and are not observed.
+func (m *Monitor) CountShed(queries int) {
+	m.statementErrors.WithLabelValues(sqlstate.Overloaded).Add(float64(queries))
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.current.errors++
+	m.current.errors += queries
 }
 
 // CountRefused adds to the lines that were refused.
