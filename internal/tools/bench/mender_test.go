@@ -64,11 +64,12 @@ func TestQueriesKeepTheirOrderPastASilentNode(t *testing.T) {
 	})
 }
 
-func TestAFullPoolRepeatsOnlyTheQueriesOfASilentNode(t *testing.T) {
+func TestAFullPoolRepeatsOnlyTheQueriesOfANodeThatIsLongSilent(t *testing.T) {
 	d, _ := idlePool(0, 1)
 	slow, lost := offerNew(d, noNode), offerNew(d, noNode)
+	d.queues[0].owedSince.Store(int64(lost.due + longSilence/2))
 	d.queues[1].owedSince.Store(int64(lost.due))
-	if d.resendSilent(lost.due + longestResendAfter); slow.attempts.Load() != 1 || lost.attempts.Load() != 2 {
+	if d.resendSilent(lost.due + longSilence + 1); slow.attempts.Load() != 1 || lost.attempts.Load() != 2 {
 		t.Errorf("the slow query has %d attempts, and the lost one %d", slow.attempts.Load(), lost.attempts.Load())
 	}
 }
