@@ -3,8 +3,11 @@ package bench
 import (
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/tools/bench/client"
 	"shoal/internal/tools/bench/team"
@@ -41,5 +44,45 @@ func TestClientsGetEvenSharesOfEachZoneAndMachine(t *testing.T) {
 				t.Fatalf("of %d nodes, the clients' shares of %s are %v", len(places), group, counts)
 			}
 		}
+	}
+}
+
+func TestAClientThatLookedEarlyTakesTheFirstOnesNodes(t *testing.T) {
+	found := func(login string, count int) client.Target {
+		target := client.Target{Discovered: true}
+		for i := range count {
+			target.Nodes = append(target.Nodes, client.Node{
+				SQLURL: fmt.Sprintf("postgres://%s@db%d:7400/shoal?sslmode=require", login, i), HTTPURL: fmt.Sprintf("https://db%d:7401", i),
+			})
+		}
+		return target
+	}
+	byHand := found("third", 1)
+	byHand.Discovered = false
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var clients errgroup.Group
+	expect := func(target, want client.Target, meet func() (*team.Team, error)) {
+		clients.Go(func() error {
+			member, err := meet()
+			if err != nil {
+				return err
+			}
+			defer member.Close()
+			nodes, err := agreeOnNodes(target, member)
+			if !slices.Equal(nodes, want.Nodes) {
+				t.Errorf("client %d has %v; want %v", member.Index, nodes, want.Nodes)
+			}
+			return err
+		})
+	}
+	join := func() (*team.Team, error) { return team.Join(t.Context(), listener.Addr().String(), "token") }
+	expect(found("first", 5), found("first", 5), func() (*team.Team, error) { return team.Host(t.Context(), listener, 3, "token") })
+	expect(found("second", 2), found("second", 5), join)
+	expect(byHand, byHand, join)
+	if err := clients.Wait(); err != nil {
+		t.Fatal(err)
 	}
 }

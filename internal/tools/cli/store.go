@@ -43,7 +43,7 @@ func (o *storeFlags) nodes(ctx context.Context) (client.Target, []bench.Process,
 	case o.token == "":
 		return target, nil, errors.New("--url needs --token, with which the gateways write")
 	case len(o.httpURLs) == 0:
-		target.Nodes = []client.Node{{SQLURL: o.urls[0]}}
+		target.Nodes, target.Discovered = []client.Node{{SQLURL: o.urls[0]}}, true
 		var err error
 		if target.Nodes, err = client.Discover(ctx, target); err != nil {
 			return target, nil, err

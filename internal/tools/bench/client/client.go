@@ -33,7 +33,9 @@ type Node struct {
 // Target describes a store.
 type Target struct {
 	Nodes []Node
-	Token string
+	// Discovered says that Nodes are from Discover.
+	Discovered bool
+	Token      string
 	// CAFile holds the certificates that the nodes' own are checked against.
 	// Without it, those of a URL's sslrootcert are used, or else the system's.
 	CAFile string

@@ -33,7 +33,7 @@ type link struct {
 func newLink(conn net.Conn) link { return link{conn, json.NewEncoder(conn), json.NewDecoder(conn)} }
 
 // protocol is negotiated by TLS, which refuses a member of another version.
-const protocol = "shoal-bench/3"
+const protocol = "shoal-bench/4"
 
 // roundTimeout is how long a member waits for the others in a round.
 const roundTimeout = 2 * time.Minute
