@@ -187,8 +187,9 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 ## Checking
 
 - [Checking every answer at 20,000 queries a second](answer-checker.md)
+- [The generator's pool through a loss and a return, and its cost](the-generators-pool.md)
 - [Comparing answers with PostgreSQL's](differential-test.md)
-- [A short tier of tests, and the race detector](test-tiers.md)
+- [A short tier of tests, and the race detector](test-tiers.md), and [a shorter CI](shorter-ci.md)
 - [Tests that pass on a busy machine](steady-tests.md)
 - [Repeating the tests of 0.7.0](steady-tests-0.7.0.md)
 - [One harness](one-harness.md)

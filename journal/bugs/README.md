@@ -60,6 +60,10 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [The search of 3,000 seeds filled whatever memory it had](the-search-of-seeds-filled-its-memory.md)
 - [A returned zone is ready while the meta range still needs another (open)](a-zone-was-ready-during-a-move.md)
 
+## The benchmark
+
+- [The benchmark reported a sound store as failing](the-benchmark-reported-a-sound-store-as-failing.md): G801
+
 ## Backups and buckets
 
 - [A bucket's replies were believed](a-buckets-replies-were-believed.md)
