@@ -36,7 +36,7 @@ func (x *execution) LockAdvisory(key string, waits, forTransaction bool) (bool, 
 			return false, sqlstate.Errorf(sqlstate.PastLimit, "a session can hold at most %d advisory locks", maxAdvisoryLocks)
 		}
 		lock = &advisoryLock{}
-		if taken, err := s.engine.committer.Take(x.ctx, &lock.Claim, catalog.Subject("advisory lock "+key), waits, x.changeCatalog); !taken {
+		if taken, err := s.engine.committer.Take(x.ctx, &lock.Claim, key, waits, x.changeCatalog); !taken {
 			return false, err
 		}
 		if s.advisory == nil {
@@ -80,6 +80,12 @@ func (s *Session) releaseAdvisory(patience time.Duration, change func(*advisoryL
 			s.engine.committer.Release(&lock.Claim, patience)
 		}
 	}
+}
+
+// LeaseClaims implements system.Session.
+func (x *execution) LeaseClaims() (func(*catalog.Catalog), error) {
+	now, err := x.config().Reader.Snapshot(backend.Afresh(x.ctx))
+	return func(c *catalog.Catalog) { commit.LeaseClaims(c, now.Stamp) }, err
 }
 
 // claims lists the session's locks, for its writes to depend on.

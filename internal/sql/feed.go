@@ -17,7 +17,6 @@ import (
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
-	"shoal/internal/values/version"
 )
 
 // A statement that calls shoal.changes reads the changes first, and waits for them if need be. The rest of it then runs
@@ -67,11 +66,6 @@ func (x *execution) withChanges(p *program, held *memory.Reservation) (_ *progra
 		}
 	}
 	call, page := x.feed, feed.Page{End: feed.PositionOf(x.snapshot)}
-	if call.fromPresent && call.mayLackColumns(x.snapshot.Catalog) {
-		err := sqlstate.Errorf(sqlstate.Conflict, "another transaction is committing a new column of %q", call.table.Name)
-		err.Hint = sqlstate.RetryHint
-		return nil, err
-	}
 	if call.fromPresent {
 		call.fromPresent, p = false, call.present
 		x.args = append(x.args, types.NewText(call.Format(feed.AmongPresent(x.snapshot))), call.plant())
@@ -225,30 +219,6 @@ func (x *execution) checkFeedFresh(call *feedCall) error {
 	return x.checkFresh(call.view)
 }
 
-// columnsPause keeps a reader that would wait from calling again at once, while mayLackColumns holds.
-const columnsPause = 20 * time.Millisecond
-
-// mayLackColumns reports whether a snapshot with some catalog may have values in columns that the call's table still hides.
-// Before cluster version 8 no receipt tells whether the commit that adds them has stored its rows.
-func (c *feedCall) mayLackColumns(stored *catalog.Catalog) bool {
-	if stored.ClusterVersion >= version.V8 {
-		return false
-	}
-	for _, p := range stored.Pending {
-		for _, next := range p.Changes.Relations {
-			if next.Table == nil || next.Table.ID != c.table.ID {
-				continue
-			}
-			for i := range min(len(c.table.Columns), len(next.Table.Columns)) {
-				if c.table.Columns[i].Hidden && !next.Table.Columns[i].Hidden {
-					return true
-				}
-			}
-		}
-	}
-	return false
-}
-
 // awaitPage waits for up to some time. If the statement's plan no longer fits by then, or the snapshot has only a part of
 // a commit, the page has no changes, and leaves them to the next call.
 func (x *execution) awaitPage(call *feedCall, patience time.Duration) (feed.Page, error) {
@@ -261,14 +231,8 @@ func (x *execution) awaitPage(call *feedCall, patience time.Duration) (feed.Page
 		// The wait is the client's own, and says nothing of how the node answers.
 		x.session.recent, x.session.input, x.started = sharedSnapshot{}, input{}, time.Now()
 	}
-	if err != nil {
+	if err != nil || !waited {
 		return page, err
-	}
-	if call.mayLackColumns(page.Snapshot.Catalog) {
-		return feed.Page{End: call.after}, x.Sleep(min(patience, columnsPause))
-	}
-	if !waited {
-		return page, nil
 	}
 	whole, err := x.whole(page.Snapshot, call.uses.has)
 	if err != nil {

@@ -15,6 +15,10 @@ import (
 // migrateSlowly commits a migration with a pause before each write, on the fake clock.
 func migrateSlowly(c *sqltest.Cluster, s *sqltest.Session, migration string) {
 	s.Must("BEGIN; " + migration)
+	commitSlowly(c, s)
+}
+
+func commitSlowly(c *sqltest.Cluster, s *sqltest.Session) {
 	c.BeforeWrite = func() error {
 		time.Sleep(50 * time.Millisecond)
 		return nil
@@ -60,6 +64,21 @@ func TestAFeedTellsOfTheValuesThatAMigrationGivesItsNewColumn(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAFeedTellsOfAMigrationThatBeganBeforeFinalizing(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		setClusterVersion(t, c, version.V7)
+		s := c.Session(t)
+		s.Must(ordersWithFeed)
+		f, told := follow(t, c.Session(t), "orders", ""), make(chan string, 1)
+		s.Must("BEGIN; ALTER TABLE orders ADD owner text; UPDATE orders SET owner = 'ann' WHERE id = 1")
+		finalize(t, c)
+		go func() { told <- f.firstChanges() }()
+		commitSlowly(c, s)
+		same(t, "-1|p1|l|d|1|open|NULL\n1|p1|l|d|1|open|ann", <-told)
+	})
 }
 
 const (

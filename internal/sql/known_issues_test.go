@@ -37,23 +37,6 @@ func TestARecoveryCanKnowOfARewriteFromBeforeFinalizing(t *testing.T) {
 	expectToFail(t, isForgotten, "a survivor that missed the rewrite would free the rows as a dropped table's")
 }
 
-func TestAMigrationIsSeenWholeBeforeFinalizing(t *testing.T) {
-	isSeenInPart := false
-	for died, writes := true, 1; died; writes++ {
-		onFakeClock(t, func(t *testing.T) {
-			c := sqltest.New(t)
-			setClusterVersion(t, c, version.V7)
-			s, reader := c.Session(t), c.Session(t)
-			s.Must(`CREATE TABLE jobs (id int PRIMARY KEY, hours int); CREATE TABLE done (id int PRIMARY KEY); INSERT INTO jobs VALUES (1, 1); COMMIT;
-				BEGIN; ALTER TABLE jobs ALTER hours TYPE numeric; INSERT INTO done VALUES (1); DELETE FROM jobs`)
-			died, _ = commitUpTo(c, s, writes, func() {
-				isSeenInPart = isSeenInPart || reader.Must("SELECT id FROM jobs UNION ALL TABLE done").String() != "1"
-			})
-		})
-	}
-	expectToFail(t, isSeenInPart, "a row that moved was in both tables")
-}
-
 func TestAnOldRollUpOfMonthsWithFrozenPartsAgreesWithItsText(t *testing.T) {
 	const months = "SELECT time_bucket('1 month', ts, origin => '2026-01-15'), count(*) FROM readings GROUP BY 1"
 	c := sqltest.New(t)

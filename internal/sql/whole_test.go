@@ -11,6 +11,7 @@ import (
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/tests/tier"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/version"
 )
 
 // commitUpTo sends a COMMIT whose node dies before the write with some number, and reports whether it came so far.
@@ -134,6 +135,19 @@ func TestAMigrationIsSeenWholeAfterManyOthers(t *testing.T) {
 			_, err := writer.Exec(t.Context(), fmt.Sprintf(
 				"ALTER TABLE jobs ALTER hours TYPE int USING 1; INSERT INTO done SELECT id FROM jobs WHERE id = %d; DELETE FROM jobs WHERE id = %[1]d", id))
 			return err
+		})
+	}
+}
+
+func TestAMigrationIsSeenWholeBeforeFinalizing(t *testing.T) {
+	for died, writes := true, 1; died; writes++ {
+		onFakeClock(t, func(t *testing.T) {
+			c := sqltest.New(t)
+			setClusterVersion(t, c, version.V7)
+			s, reader := c.Session(t), c.Session(t)
+			s.Must(`CREATE TABLE jobs (id int PRIMARY KEY, hours int); CREATE TABLE done (id int PRIMARY KEY); INSERT INTO jobs VALUES (1, 1); COMMIT;
+				BEGIN; ALTER TABLE jobs ALTER hours TYPE numeric; INSERT INTO done VALUES (1); DELETE FROM jobs`)
+			died, _ = commitUpTo(c, s, writes, func() { expect(t, reader, "SELECT id FROM jobs UNION ALL TABLE done", "1") })
 		})
 	}
 }

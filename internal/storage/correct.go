@@ -77,6 +77,9 @@ func (a *appender) applyDeletion(stamp topology.Stamp, encoded []byte) (command.
 	if slices.ContainsFunc(d.Sensors, func(s command.SensorTombstones) bool { return !a.r.span.Contains(s.Device) }) {
 		return status(command.OutOfSpan), nil
 	}
+	if d.Guard.IsPast(stamp) {
+		return status(command.Expired), nil
+	}
 	defer a.end()
 	if d.Checked == 0 {
 		// Only logs from below cluster version 6 have such a command. It passes over a device that has been erased.

@@ -98,7 +98,7 @@ func (w *world) unrejectSome(device keys.Key) {
 		}
 	}
 	if len(readings) > 0 {
-		w.propose(entry{stamp: w.stamp + 1, key: device, command: command.EncodeUnreject(nil, since, readings)})
+		w.propose(entry{stamp: w.stamp + 1, key: device, command: command.EncodeUnreject(nil, since, command.Guard{}, readings)})
 	}
 }
 

@@ -43,7 +43,7 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, 
 	for tries := 0; tries < maxHeldRounds && errors.Is(err, errFlattened); tries++ {
 		err = s.delete(ctx, snapshot, table, doomed, corrected)
 	}
-	switch {
+	switch err = s.blameClaims(err); {
 	case err != nil && (s.highest != 0 || s.doubtful):
 		return ask.Unknown("the readings of only some devices are known to be deleted; running the statement again is safe", err)
 	case err != nil || s.highest == 0:
@@ -77,7 +77,7 @@ func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, t
 			return err
 		}
 	}
-	work, all := deletions{command.Deletion{Table: table, Checked: snapshot.Stamp}, corrected}, 0
+	work, all := deletions{command.Deletion{Table: table, Checked: snapshot.Stamp}, corrected, s.lease}, 0
 	for _, e := range doomed {
 		all += len(e.Windows)
 	}
@@ -266,6 +266,7 @@ func tombstonesIn(sorted []command.SensorTombstones, span keys.Span) []command.S
 type deletions struct {
 	command.Deletion
 	corrected map[keys.Key]bool
+	lease     func() command.Guard
 }
 
 func sensorBytes(s *command.SensorTombstones) int {
@@ -298,7 +299,7 @@ func (d *deletions) First(from keys.Key) keys.Key {
 }
 
 func (d *deletions) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
-	part := command.Deletion{Table: d.Table, Sensors: tombstonesIn(d.Sensors, within), Checked: d.Checked}
+	part := command.Deletion{Table: d.Table, Sensors: tombstonesIn(d.Sensors, within), Checked: d.Checked, Guard: d.lease()}
 	for i, size := 0, 0; i < len(part.Sensors); i++ {
 		if size >= commandBytes/4 && part.Sensors[i].Device != part.Sensors[i-1].Device {
 			part.Sensors = part.Sensors[:i]
@@ -312,6 +313,8 @@ func (d *deletions) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int
 func (d *deletions) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
 	if result.Status == command.Conflicted {
 		return errFlattened
+	} else if result.Status == command.Expired {
+		return errLeaseEnded
 	}
 	sent := tombstonesIn(d.Sensors, covered)
 	for _, position := range result.Held {

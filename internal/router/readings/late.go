@@ -10,6 +10,7 @@ import (
 	"shoal/internal/router/admission"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/version"
 )
 
@@ -37,6 +38,12 @@ func (s *readingStream) guard() command.Guard {
 	}
 	return guard
 }
+
+// lease is guard for commands that add no readings.
+func (s *readingStream) lease() command.Guard { return command.Guard{Latest: s.guard().Latest} }
+
+// errLeaseEnded is for a command that a range has found to be past its lease.
+var errLeaseEnded = sqlstate.Errorf(sqlstate.Overloaded, "the session's advisory lock was not renewed in time for this write; try again")
 
 func storesLate(tables *catalog.Catalog, id catalog.TableID) bool {
 	table := tables.TableByID(id)

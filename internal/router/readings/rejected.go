@@ -104,11 +104,14 @@ func (s *readingStream) reject(ctx context.Context, terms command.Rejection, flo
 		ctx = s.enlarge(ctx)
 	}
 	for wave, rest := asRejected.firstChunks(readings); len(wave) > 0; {
+		terms.Guard = s.lease()
 		work := rejects{appends: appends{readings: wave, scale: asRejected, returnsRefused: s.options.ReturnsRefused}, terms: terms}
 		if err := s.log(ctx, &work, floor, spanOf(wave)); err != nil {
 			return nil, err
 		}
 		switch {
+		case work.expired && terms.Guard.IsPast(s.highest):
+			return nil, errLeaseEnded
 		case work.expired:
 			// The request is not over until the clock has passed this, so any deletion after it still counts.
 			terms.Since = s.highest
@@ -178,7 +181,7 @@ func (w *Writer) RemoveRejected(ctx context.Context, since topology.Stamp, readi
 	for wave, rest := asSaved.firstChunks(readings); len(wave) > 0; wave, rest = asSaved.firstChunks(rest) {
 		err := s.checkLocks()
 		if err == nil {
-			err = s.log(ctx, &unrejects{appends{readings: wave}, since}, since, spanOf(wave))
+			err = s.log(ctx, &unrejects{appends{readings: wave}, since, s.lease()}, since, spanOf(wave))
 		}
 		if err != nil {
 			return s.explain(err)
@@ -191,9 +194,17 @@ func (w *Writer) RemoveRejected(ctx context.Context, since topology.Stamp, readi
 type unrejects struct {
 	appends
 	since topology.Stamp
+	lease command.Guard
 }
 
 func (u *unrejects) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
 	sent := u.leading(within)
-	return command.EncodeUnreject(dst, u.since, sent), spanOf(sent), len(sent)
+	return command.EncodeUnreject(dst, u.since, u.lease, sent), spanOf(sent), len(sent)
+}
+
+func (u *unrejects) Applied(_ keys.Span, result *command.Result, _ topology.Stamp) error {
+	if result.Status == command.Expired {
+		return errLeaseEnded
+	}
+	return nil
 }

@@ -84,12 +84,16 @@ func (s *readingStream) Write(ctx context.Context, readings []backend.Reading) (
 
 // explain keeps an error from denying what the stream may have saved.
 func (s *readingStream) explain(err error) error {
-	if errors.Is(err, errHeld) {
-		// Ranges answer so too once a lease has run out.
-		err = cmp.Or(s.options.By.CheckClaims(s.writer.asker.NewestCatalog()), err)
-	}
-	if err != nil && (s.highest != 0 || s.doubtful) {
+	if err = s.blameClaims(err); err != nil && (s.highest != 0 || s.doubtful) {
 		return ask.Unknown("only some of the readings are known to be saved", err)
+	}
+	return err
+}
+
+// blameClaims turns a range's answer to a lease that has run out into the loss of its claim, if that is known.
+func (s *readingStream) blameClaims(err error) error {
+	if errors.Is(err, errHeld) || errors.Is(err, errLeaseEnded) {
+		return cmp.Or(s.options.By.CheckClaims(s.writer.asker.NewestCatalog()), err)
 	}
 	return err
 }

@@ -9,11 +9,13 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/tests/tier"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -125,5 +127,70 @@ func TestAWriteInDoubtCannotFollowTheNextHolderOfItsAdvisoryLock(t *testing.T) {
 			}
 			c.Await(0, "1", "SELECT count(*) FROM a")
 		})
+	}
+}
+
+// The node has stood still since it last looked at the lock, so it knows nothing of its end.
+func TestNoChangeOfReadingsOutlastsTheLeaseOfItsAdvisoryLock(t *testing.T) {
+	t.Parallel()
+	const state = "SELECT concat((SELECT count(*) FROM readings), (SELECT sum(value) FROM rejected_readings))"
+	c := nodetest.Start(t, 1)
+	n, ctx := c.Node(0), t.Context()
+	now, err := n.Router().Snapshot(ctx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	table := now.Catalog.Tables["readings"]
+	reading := func(in catalog.TableID, at int64) []backend.Reading {
+		return []backend.Reading{{Table: in, Device: keys.Device("p", "l", "d"), Sensor: "s", Time: at, Value: float64(at)}}
+	}
+	for _, at := range []int64{9, 1} {
+		c.Eventually(func(ctx context.Context) error {
+			_, err := n.Router().WriteReadings(ctx, reading(table.ID, at), backend.WriteOptions{})
+			return err
+		})
+	}
+	c.Eventually(func(ctx context.Context) error {
+		return n.Meta().ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+			c.SetPending(1, &catalog.Pending{Until: math.MaxInt64, Through: now.Stamp})
+			return nil
+		})
+	})
+	by, bad := backend.Author{Claims: []backend.Claim{{Key: 1}}}, reading(table.ID, 2)
+	backend.Reject(&bad[0], backend.RejectedBad, "")
+	if now, err = n.Router().Snapshot(ctx); err != nil {
+		t.Fatal(err)
+	}
+	doomed := []backend.Deletion{{Device: bad[0].Device, Sensor: "s", Windows: []scan.Window{{To: 10}}}}
+	_, rejecting := n.Router().WriteReadings(ctx, bad, backend.WriteOptions{By: by})
+	for name, err := range map[string]error{
+		"deleting":    n.Router().DeleteReadings(ctx, now, table.ID, doomed, by),
+		"rejecting":   rejecting,
+		"unrejecting": n.Router().RemoveRejected(ctx, now.Stamp, reading(table.Rejected, 1), by),
+	} {
+		if err == nil {
+			t.Errorf("%s went ahead", name)
+		}
+	}
+	c.Await(0, "11", state)
+}
+
+func TestFinalizingGivesALeaseToAnAdvisoryLockThatIsHeld(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1, nodetest.Unfinalized)
+	holder := c.Connect(0)
+	c.Eventually(func(ctx context.Context) error {
+		_, err := holder.Exec(ctx, "SELECT pg_advisory_lock(1)")
+		return err
+	})
+	c.Finalize(0)
+	leased := 0
+	for _, entry := range c.Node(0).Meta().Catalog().Pending {
+		if entry.Through != 0 {
+			leased++
+		}
+	}
+	if leased != 1 {
+		t.Errorf("%d locks have a lease", leased)
 	}
 }

@@ -3,6 +3,7 @@ package commit
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -29,8 +30,12 @@ const claimPoll = 20 * time.Millisecond
 
 var errClaimed = errors.New("another session has the subject")
 
-// Take claims a subject, and reports whether it has. With waits, only an error keeps it from that. change stores an edit of the catalog.
-func (e *Committer) Take(ctx context.Context, claim *Claim, subject catalog.Subject, waits bool, change func(context.Context, func(*catalog.Catalog) error) error) (bool, error) {
+// advisoryPrefix starts the subject of every Claim.
+const advisoryPrefix = "advisory lock "
+
+// Take claims an advisory lock, and reports whether it has. With waits, only an error keeps it from that. change stores an edit of the catalog.
+func (e *Committer) Take(ctx context.Context, claim *Claim, name string, waits bool, change func(context.Context, func(*catalog.Catalog) error) error) (bool, error) {
+	subject := catalog.Subject(advisoryPrefix + name)
 	subjects := []catalog.Subject{subject}
 	// Only the time spent waiting for another session does not count toward the request's deadline.
 	for attempt := ctx; ; attempt = backend.Afresh(ctx) {
@@ -81,6 +86,17 @@ func (e *Committer) extendLease(ctx context.Context, c *catalog.Catalog, key uin
 		return err
 	}
 	return updatePending(c, key, true, e.Schema.Now(), func(p *catalog.Pending) { p.Through = max(p.Through, now.Stamp+leaseStamps) })
+}
+
+// LeaseClaims gives a lease to the claims from before cluster version 8, in the edit that raises it. Their renewals then extend it.
+func LeaseClaims(c *catalog.Catalog, now topology.Stamp) {
+	for key, entry := range c.Pending {
+		if len(entry.Subjects) == 1 && strings.HasPrefix(string(entry.Subjects[0]), advisoryPrefix) {
+			leased := *entry
+			leased.Through = now + leaseStamps
+			c.SetPending(key, &leased)
+		}
+	}
 }
 
 // outwaitLease returns once the clock has passed an entry's lease, and returns that. Each write under it then shows, or never will.

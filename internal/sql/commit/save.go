@@ -15,7 +15,6 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
-	"shoal/internal/values/version"
 )
 
 // saver stores a transaction's work. Definitions, rows and readings cannot share one atomic write, so
@@ -227,9 +226,8 @@ func (v *saver) saveWrites(ctx context.Context) error {
 	if decides {
 		m := verdict(v.Pending.key, verdictCommitted)
 		v.Writes.SetRow(MutationID(&m), m)
-		if receipt := receiptRow(v.Pending.key); v.Base.ClusterVersion >= version.V8 {
-			v.Writes.SetRow(Identify(receipts, receipt), backend.Mutation{New: receipt})
-		}
+		receipt := receiptRow(v.Pending.key)
+		v.Writes.SetRow(Identify(receipts, receipt), backend.Mutation{New: receipt})
 	}
 	err := v.saveOwnRows(ctx, third)
 	if decides {

@@ -13,13 +13,12 @@ import (
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
-	"shoal/internal/values/version"
 )
 
 // A commit's rows are stored a step before its definitions, so a snapshot can have the one without the other. A reader that those
 // definitions concern looks for the commit's receipt among the rows. If it is there, the reader sees the last step taken, and starts again.
 
-// receipts has a row for each commit with a verdict, from cluster version 8. The verdict lies among rows that no query can read.
+// receipts has a row for each commit with a verdict, unless release 0.6.0 made it. The verdict lies among rows that no query can read.
 var receipts = &catalog.Table{ID: catalog.ReceiptTable, Kind: catalog.GlobalTable, PrimaryKey: []int{0}, Columns: []catalog.Column{{Type: types.Int8}}}
 
 func receiptRow(key uint64) []types.Value { return []types.Value{types.NewInt(int64(key))} }
@@ -35,9 +34,6 @@ func Everything(string) bool { return true }
 
 // Redefining lists the pending commits, other than own, that will change what a reader depends on, and that may have receipts.
 func Redefining(c *catalog.Catalog, own uint64, concerns Concern) (keys []uint64) {
-	if c.ClusterVersion < version.V8 {
-		return nil
-	}
 	for key, p := range c.Pending {
 		for name := range p.Changes.Relations {
 			if key != own && concerns(name) {

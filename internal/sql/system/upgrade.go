@@ -35,6 +35,7 @@ var finalizing = []upgradeStep{
 	{version.Own().Newest, sweepGivenUp},
 	{version.V7, keepAccess},
 	{version.V8, func(s Session) (catalogEdit, error) { return s.ReviseOldViews, nil }},
+	{version.V8, func(s Session) (catalogEdit, error) { return s.LeaseClaims() }},
 }
 
 // finalizeUpgrade raises the cluster's version to the newest that any member supports. The meta range refuses that unless all do.

@@ -42,6 +42,8 @@ type Session interface {
 	KeepsOldFunctions(*catalog.View) bool
 	// ReviseOldViews edits a catalog whose version has just been raised to 8.
 	ReviseOldViews(*catalog.Catalog)
+	// LeaseClaims returns another such edit, which gives the advisory locks that are held their leases.
+	LeaseClaims() (func(*catalog.Catalog), error)
 	// MoveRejected backfills the rejected readings of a table that pass a condition, and returns
 	// how many of them it saved and removed.
 	MoveRejected(table, condition string) (int64, error)

@@ -16,6 +16,7 @@ type Deletion struct {
 	// Checked, unless it is 0, is when the tombstones were worked out. A device is left alone if one
 	// of their readings may have been overwritten since, as its new value would outlive them, or if a write has relied on one.
 	Checked topology.Stamp
+	Guard   Guard
 }
 
 // SensorTombstones is what a Delete removes of one sensor.
@@ -28,9 +29,9 @@ type SensorTombstones struct {
 // Encode appends a Delete command to dst.
 func (d *Deletion) Encode(dst []byte) []byte {
 	if d.Checked == 0 {
-		dst = append(dst, formatVersion, byte(Delete))
+		dst = d.Guard.appendHead(dst, byte(Delete))
 	} else {
-		dst = wire.AppendUint(append(dst, formatVersion, checkedDelete), d.Checked)
+		dst = wire.AppendUint(d.Guard.appendHead(dst, checkedDelete), d.Checked)
 	}
 	dst = wire.AppendUint(dst, d.Table)
 	for i := range d.Sensors {
@@ -41,9 +42,9 @@ func (d *Deletion) Encode(dst []byte) []byte {
 
 // DecodeDeletion reads what Deletion.Encode wrote. The result shares no memory with it.
 func DecodeDeletion(command []byte) (*Deletion, error) {
-	in := wire.NewReader(command[2:])
-	d := &Deletion{}
-	if command[1] == checkedDelete {
+	kind, guard, in := readHead(command)
+	d := &Deletion{Guard: guard}
+	if kind == checkedDelete {
 		d.Checked = topology.Stamp(in.Uint())
 	}
 	d.Table = catalog.TableID(in.Uint())

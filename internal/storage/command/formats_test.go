@@ -21,7 +21,9 @@ func TestFormatsAreAsPinned(t *testing.T) {
 	overwrite := Terms{Since: terms.Since, Checked: terms.Checked, Whole: true, Replaced: [][]byte{{0x26}}}
 	change := wiretest.Sample[Change]()
 	change.Guard = Guard{}
-	deletion := *wiretest.Sample[Deletion]()
+	deletion, rejection := *wiretest.Sample[Deletion](), wiretest.Sample[Rejection]()
+	guardedDeletion := deletion
+	deletion.Guard, rejection.Guard = Guard{}, Guard{}
 	redaction := wiretest.Sample[Redaction]()
 	redaction.Kind = Redact
 	var results []byte
@@ -42,11 +44,13 @@ func TestFormatsAreAsPinned(t *testing.T) {
 		wiretest.Bytes("correction", EncodeBackfill(nil, terms, readings, readings)),
 		wiretest.Bytes("noting write", EncodeWrite(nil, Terms{Since: terms.Since, Whole: true, Notes: true}, readings)),
 		wiretest.Bytes("fixed append", encodeFixed(nil, mixed)),
-		wiretest.Bytes("reject", wiretest.Sample[Rejection]().Encode(nil, readings)),
-		wiretest.Bytes("unreject", EncodeUnreject(nil, 1, readings)),
+		wiretest.Bytes("reject", rejection.Encode(nil, readings)),
+		wiretest.Bytes("unreject", EncodeUnreject(nil, 1, Guard{}, readings)),
 		wiretest.Bytes("guarded write", EncodeWrite(nil, Terms{Since: terms.Since, Whole: true, Notes: true, Guard: guard}, readings)),
 		wiretest.Bytes("heeding write", EncodeWrite(nil, Terms{Since: terms.Since, Whole: true, Notes: true, Statuses: []StatusTable{{Values: 7, Statuses: 8}}}, readings)),
 		wiretest.Bytes("guarded decide", (&Change{Kind: Decide, Request: change.Request, Guard: guard}).Encode(nil)),
+		wiretest.Bytes("guarded delete", guardedDeletion.Encode(nil)),
+		wiretest.Bytes("guarded unreject", EncodeUnreject(nil, 1, guard, readings)),
 		wiretest.Bytes("results", results),
 	)
 }

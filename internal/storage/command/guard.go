@@ -5,7 +5,7 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// guarded is the kind byte of a Write, Commit or Decide that has a Guard. Its own kind byte follows, and then that. It needs version.V8.
+// guarded is the kind byte of a Write, Delete, Commit or Decide that has a Guard. Its own kind byte follows, and then that. It needs version.V8.
 const guarded = 80
 
 // DeletedFor is for how many stamps after a sensor's last deletion a request of no known age brings none of its readings back. That is about ten minutes.
@@ -14,7 +14,7 @@ const DeletedFor topology.Stamp = 600_000
 // Guard keeps a command that was held up on its way from doing harm. The zero value is none.
 type Guard struct {
 	// Latest, unless it is 0, is the last stamp at which the command takes effect. After it a Write holds back
-	// all its devices, a Commit is Expired, and a Decide aborts a request that has no record.
+	// all its devices, a Delete, Reject, Unreject or Commit is Expired, and a Decide aborts a request that has no record.
 	Latest topology.Stamp
 	// Arrived, unless it is 0, is the cluster time at which a Write's request arrived, which may have been sent at any time before.
 	// The Write then skips the readings that may be copies of deleted ones, if their sensor has had a deletion above the stamp After.
@@ -53,7 +53,7 @@ func guardedKind(command []byte) (Kind, error) {
 		return 0, wire.ErrMalformed
 	}
 	kind, err := KindOf([]byte{formatVersion, command[2]})
-	if err == nil && kind != Write && kind != Commit && kind != Decide {
+	if err == nil && kind != Write && kind != Delete && kind != Commit && kind != Decide {
 		err = wire.ErrMalformed
 	}
 	return kind, err

@@ -16,6 +16,7 @@ type Rejection struct {
 	// Since is a stamp from after they arrived. A row that has been deleted after it is not added, so no
 	// repeat of the command undoes a deletion. It is 0 in the commands of older programs.
 	Since topology.Stamp
+	Guard Guard
 }
 
 // RejectLifetime is how far past its Since a Reject may be stamped, which is about 30 s. Ranges
@@ -25,7 +26,7 @@ const RejectLifetime topology.Stamp = 30_000
 // Encode appends a Reject command to dst. The readings are as for EncodeWrite.
 func (r Rejection) Encode(dst []byte, readings []backend.Reading) []byte {
 	dst = wire.AppendInt(wire.AppendInt(wire.AppendBytes(append(dst, formatVersion, byte(Reject)), r.Reason), r.Received), r.Cutoff)
-	return EncodeWrite(dst, Terms{Since: r.Since}, readings)
+	return EncodeWrite(dst, Terms{Since: r.Since, Guard: r.Guard}, readings)
 }
 
 // DecodeRejection reads a Reject, and resets readings to those that it holds.
@@ -36,7 +37,7 @@ func DecodeRejection(command []byte, readings *Envelope) (Rejection, error) {
 		return r, err
 	}
 	err := readings.Reset(in.Take(in.Len()))
-	r.Since = readings.Since
+	r.Since, r.Guard = readings.Since, readings.Guard
 	return r, err
 }
 
@@ -64,9 +65,9 @@ func (e *Envelope) Datum(runs *Runs, value float64) types.Value {
 }
 
 // EncodeUnreject appends an Unreject command to dst.
-func EncodeUnreject(dst []byte, since topology.Stamp, readings []backend.Reading) []byte {
+func EncodeUnreject(dst []byte, since topology.Stamp, guard Guard, readings []backend.Reading) []byte {
 	kindAt := len(dst) + 1
-	dst = Rejection{Since: since}.Encode(dst, readings)
+	dst = Rejection{Since: since, Guard: guard}.Encode(dst, readings)
 	dst[kindAt] = byte(Unreject)
 	return dst
 }

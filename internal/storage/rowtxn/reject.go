@@ -66,7 +66,7 @@ func (j *rejecter) eachRun(envelope *command.Envelope, expired bool, act func())
 		r.Note(runs.Err())
 		return status(command.OutOfSpan)
 	}
-	if expired {
+	if expired || j.Guard.IsPast(r.Stamp) {
 		return status(command.Expired)
 	}
 	for _, text := range envelope.Texts {

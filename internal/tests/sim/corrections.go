@@ -159,6 +159,9 @@ func (r *storedRange) deleteCorrected(encoded []byte) (result command.Result) {
 	if err != nil || slices.ContainsFunc(deletion.Sensors, func(s command.SensorTombstones) bool { return !r.span.Contains(s.Device) }) {
 		return command.Result{Status: command.OutOfSpan}
 	}
+	if deletion.Guard.IsPast(r.last) {
+		return command.Result{Status: command.Expired}
+	}
 	held := map[keys.Key]bool{}
 	for i, named := range deletion.Sensors {
 		if s := r.correctedOf(named.Device); deletion.Checked != 0 && s.filled > deletion.Checked && s.mayHaveLost(named, deletion.Checked) {

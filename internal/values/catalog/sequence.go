@@ -12,7 +12,7 @@ import (
 const SequenceTable TableID = 1 << 28
 
 // ReceiptTable is a small table with the key of each commit that has stored rows ahead of its definitions.
-// It needs cluster version 8. No catalog comes to issue its id.
+// No catalog comes to issue its id, so release 0.6.0 keeps and serves its rows too.
 const ReceiptTable = upgradedID - 1
 
 // SequenceNameOption is the namespace of the options with which CREATE TABLE names its columns' sequences,
