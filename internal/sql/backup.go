@@ -29,6 +29,9 @@ func (x *execution) KeepsOldFunctions(view *catalog.View) bool {
 	return bind.KeepsOldFunctions(x.catalog, view)
 }
 
+// Newest implements system.Session.
+func (x *execution) Newest() *catalog.Catalog { return x.session.newestCatalog() }
+
 // ReviseOldViews implements system.Session.
 func (*execution) ReviseOldViews(c *catalog.Catalog) { define.ReviseOldViews(c) }
 

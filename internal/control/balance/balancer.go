@@ -76,6 +76,8 @@ type Config struct {
 	DiskBytes func() int64
 	// Relieved, if set, reports whether a draining node holds no segment that is still needed of it. It fails while waiting cannot help.
 	Relieved func(context.Context, topology.NodeID) (bool, error)
+	// Drained, if set, follows the removal of a node, and each drain of it after that.
+	Drained func(context.Context, topology.NodeID) error
 	// CopiedBytes, if set, counts what the node has fetched of segments.
 	CopiedBytes func() int64
 	// Fill returns backend.NodeLoad's Fill and Room, without waiting.

@@ -22,6 +22,13 @@ const drainPatience = 30 * time.Second
 // Drain implements backend.Admin. It only marks the node: each range's leader then
 // repairs its range away from it, so a drain goes on if the caller leaves. One that can no longer end is called off.
 func (b *Balancer) Drain(ctx context.Context, id topology.NodeID) error {
+	if err := b.drain(ctx, id); err != nil || b.Drained == nil {
+		return err
+	}
+	return b.Drained(backend.Afresh(ctx), id)
+}
+
+func (b *Balancer) drain(ctx context.Context, id topology.NodeID) error {
 	switch node, _ := b.Meta.View().Node(id); node.State {
 	case meta.Removed:
 		return nil

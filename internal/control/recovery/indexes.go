@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"slices"
 
 	"shoal/internal/values/catalog"
 )
@@ -21,12 +20,16 @@ func (s service) loseIndexes(ctx context.Context, plan Plan) error {
 	})
 }
 
-// needsReindex reports whether an index has lost its entries, or would if ranges were revived.
-func needsReindex(c *catalog.Catalog, revives bool) bool {
-	for _, table := range c.Tables {
-		if slices.ContainsFunc(table.Rules.Indexes, func(index catalog.Index) bool { return index.Lost || revives && !index.IsUnfinished() }) {
-			return true
-		}
+// needsReindex reports whether an index has lost its entries, or would by a plan.
+func (s service) needsReindex(ctx context.Context, known *catalog.Catalog, plan *Plan) bool {
+	empties := len(plan.Revive) > 0
+	if !empties {
+		// A plan is also shown while the meta range waits for a lost node.
+		empties, _ = s.choosesHistory(ctx, plan)
 	}
-	return false
+	if empties {
+		known = known.Clone()
+		known.LoseIndexes()
+	}
+	return known.HasLostIndexes()
 }

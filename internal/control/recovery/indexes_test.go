@@ -71,3 +71,51 @@ func TestADuplicateThatARecoveryHasLeftCanBeDeletedThoughRowsReferToIt(t *testin
 	c.expectCount(0, "checks", 1)
 	c.expectCount(0, "checks JOIN tools USING (number) WHERE tools.id = 3", 1)
 }
+
+func TestGivingUpTheHolderOfAnotherHistoryEmptiesTheIndexes(t *testing.T) {
+	tier.Long(t)
+	for name, giveUp := range map[string]func(scene){
+		"drain": func(c scene) {
+			c.Eventually(func(ctx context.Context) error { return c.Node(3).Admin().Drain(ctx, 1) })
+		},
+		"recover": func(c scene) { c.recover(3, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := withIdleNodes(t, 1)
+			c.run(0, "CREATE TABLE IF NOT EXISTS parts (plant text, line text, device text, id int UNIQUE, PRIMARY KEY (plant, line, device))")
+			c.run(0, "SELECT shoal.split('p')")
+			// Node 4 keeps the row, and the entry's range goes on without that.
+			c.move("d", 3, 4)
+			rollBackAfter(c.Cluster, func() []int {
+				c.run(3, "INSERT INTO parts VALUES ('p', 'l', 'd', 7) ON CONFLICT DO NOTHING")
+				c.expectCount(3, "parts", 1)
+				return nil
+			})
+			c.Vouch(1, 2)
+			c.expectCount(3, "parts", 1)
+			c.Restart(0)
+			c.Await(3, "t", "SELECT count(*) > 0 FROM shoal.events WHERE kind = 'two_histories' AND node_id = 1")
+			c.Kill(0)
+			giveUp(c)
+			const duplicate = "INSERT INTO parts VALUES ('p', 'l', 'e', 7)"
+			c.expectCode(3, duplicate, "55000")
+			c.run(3, "REINDEX DATABASE shoal")
+			giveUp(c)
+			c.expectCode(3, duplicate, "23505")
+		})
+	}
+}
+
+// expectCode repeats a statement until it succeeds, or fails with some code, and demands the latter.
+func (c scene) expectCode(slot int, statement, want string) {
+	c.t.Helper()
+	c.Eventually(func(ctx context.Context) error {
+		_, err := c.Connect(slot).Exec(ctx, statement)
+		if err == nil {
+			c.t.Fatalf("%s succeeded", statement)
+		} else if client.Code(err) == want {
+			return nil
+		}
+		return err
+	})
+}

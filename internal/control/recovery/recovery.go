@@ -103,8 +103,11 @@ type revival struct {
 	replica.Recover
 }
 
+// Drained follows the removal of a node by a drain, and gives up any history that only it held. It may be repeated.
+type Drained func(context.Context, topology.NodeID) error
+
 // Serve makes a node take orders, and its part in those that other nodes take.
-func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows Rows, files *segments.Service, rollups Rollups) {
+func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows Rows, files *segments.Service, rollups Rollups) Drained {
 	s := service{transport: t, host: host, meta: client, clock: client.Clock(), claims: new(claims), shown: new(shownLosses), rows: rows, files: files, rollups: rollups}
 	transport.ServeValues(t, kindOrder, s.obey)
 	transport.ServeValues(t, kindSurvey, s.list)
@@ -136,6 +139,9 @@ func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows
 		}
 		return true, client.Save()
 	})
+	return func(ctx context.Context, id topology.NodeID) error {
+		return s.endHistories(ctx, &Plan{Lost: []topology.NodeID{id}})
+	}
 }
 
 // answers returns a check that a node still runs.
@@ -179,7 +185,7 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 		plan.Vouched = append(plan.Vouched, word.Node)
 	}
 	if slices.Sort(plan.Vouched); !order.Apply {
-		plan.Reindex = needsReindex(known, len(plan.Revive) > 0)
+		plan.Reindex = s.needsReindex(ctx, known, &plan)
 		plan.Unmendable, plan.Gaps = found.unmendable(plan.Revive), describeGaps(known)
 		plan.Kept = found.keepFormers(known.Clone(), plan.Revive, nil)
 		return s.planLosses(ctx, found, plan)
@@ -205,7 +211,7 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 	} else {
 		s.shown.forget()
 	}
-	done.Reindex = needsReindex(s.meta.Catalog(), false)
+	done.Reindex = s.meta.Catalog().HasLostIndexes()
 	return done, nil
 }
 
@@ -252,7 +258,7 @@ func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan
 		return err
 	}
 	return errors.Join(s.giveUpLost(ctx, plan.Lost, done), s.acceptGaps(ctx, found.view.Catalog, done), s.meta.Flush(ctx),
-		s.raiseSequences(ctx, done), s.coverLostColumns(ctx, done.Gone), s.awaitDismissal(ctx, plan.Lost))
+		s.endHistories(ctx, done), s.raiseSequences(ctx, done), s.coverLostColumns(ctx, done.Gone), s.awaitDismissal(ctx, plan.Lost))
 }
 
 // announce changes the catalog, and returns once every survivor knows.

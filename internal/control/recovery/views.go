@@ -16,13 +16,14 @@ func (s service) unfillViews(ctx context.Context, survivors []Copy) error {
 	if !mayLackRows || !slices.ContainsFunc(s.meta.Catalog().RefreshedViews(), func(view *catalog.View) bool { return view.Refresh.Filled }) {
 		return nil
 	}
-	err := s.announce(ctx, func(c *catalog.Catalog) {
-		for _, view := range c.Views {
-			view.Refresh.Filled = false
-		}
-	})
-	if err != nil {
+	if err := s.announce(ctx, unfill); err != nil {
 		return fmt.Errorf("noting that views must be refreshed: %w", err)
 	}
 	return nil
+}
+
+func unfill(c *catalog.Catalog) {
+	for _, view := range c.Views {
+		view.Refresh.Filled = false
+	}
 }

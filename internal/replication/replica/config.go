@@ -66,6 +66,8 @@ type Config struct {
 	// again if later evidence shows that the disk has forgotten something. State
 	// that was saved under another epoch may be out of date.
 	OnVerdict func(Epoch)
+	// OnDiverged reports a member, which may be this node, that has stopped with committed entries which its range has lost.
+	OnDiverged func(topology.RangeID, topology.NodeID)
 	// OnFailure reports the disk error that stopped the Host. From then on the Host
 	// refuses all work, and is silent toward its peers.
 	OnFailure func(error)

@@ -75,6 +75,13 @@ func (r *replica) diverge(other topology.NodeID) {
 	r.abandonWork("its replicas disagree on what was committed")
 	r.restartRaft()
 	r.probeAll()
+	r.reportDiverged(h.config.Node)
+}
+
+func (r *replica) reportDiverged(holder topology.NodeID) {
+	if report := r.host.config.OnDiverged; report != nil {
+		report(r.id, holder)
+	}
 }
 
 // handleDiverged notes that a member has stopped for that reason.
@@ -85,6 +92,7 @@ func (r *replica) handleDiverged(m *message) {
 	if !slices.Contains(r.divergedMembers, m.from) {
 		r.divergedMembers = append(r.divergedMembers, m.from)
 		r.host.logger.Error("another node holds committed entries that this range has lost; its log says more", "range", r.id, "holder", m.node)
+		r.reportDiverged(m.node)
 	}
 	if r.leader == m.node {
 		r.election.dropLeader()

@@ -85,7 +85,7 @@ func (n *Node) start(ctx context.Context) error {
 	})
 	n.startEngine()
 	n.expirer = n.newExpirer()
-	recovery.Serve(n.transport, n.host, n.meta, n.engine, n.segments, n.expirer)
+	n.balancer.Drained = recovery.Serve(n.transport, n.host, n.meta, n.engine, n.segments, n.expirer)
 	recovery.ServeVouching(n.transport, n.host, n.meta, n.lives)
 	n.migration = migrate.New(migrate.Config{Transport: n.transport, Meta: n.meta, Host: n.host, Rows: n.engine, Wait: n.describeWait, Log: n.log, Skip: n.config.Unmigrated})
 	recovery.ServeSweeps(n.transport, n.router, n.copies)
@@ -222,6 +222,7 @@ func (n *Node) startReplicas() (err error) {
 		OnChange:   n.rangeChanged,
 		OnEntry:    func(entry replica.Entry) { n.readReplicas.Committed(entry) },
 		OnVerdict:  func(epoch replica.Epoch) { n.clock.Judge(uint64(epoch)) },
+		OnDiverged: recovery.NoteHolders(n.meta),
 		OnFailure:  n.fail,
 		OnSync:     n.syncs.note,
 	}

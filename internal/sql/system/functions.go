@@ -149,7 +149,11 @@ func move(s Session, args []types.Value) (types.Value, error) {
 }
 
 func drain(s Session, args []types.Value) (types.Value, error) {
-	return types.NewBool(true), s.Admin().Drain(s.Context(), nodeID(args[0]))
+	err := s.Admin().Drain(s.Context(), nodeID(args[0]))
+	if err == nil && s.Newest().HasLostIndexes() {
+		s.Warn("indexes have been emptied, as they may not match the history that was kept; run REINDEX DATABASE")
+	}
+	return types.NewBool(true), err
 }
 
 func backfill(s Session, args []types.Value) (types.Value, error) {

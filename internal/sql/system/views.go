@@ -32,6 +32,8 @@ type Session interface {
 	// Catalog has the transaction's own definitions, and Committed is the same without them.
 	Catalog() *catalog.Catalog
 	Committed() *catalog.Catalog
+	// Newest is the node's, which may be later than the statement's snapshot.
+	Newest() *catalog.Catalog
 	SearchPath() pgcatalog.SearchPath
 	Admin() backend.Admin
 	Backup() backup.Source

@@ -25,7 +25,7 @@ moves go on, and running it again finishes the removal. It also removes a dead n
 		if err != nil {
 			return err
 		}
-		if err := drain(command.Context(), target, uint64(id)); err != nil {
+		if err := drain(withWarnings(command), target, uint64(id)); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "node %d has been drained and removed; its folder can be deleted, but for any files in segments/aside that you want to keep\n", id)
@@ -39,4 +39,9 @@ func drain(ctx context.Context, target client.Target, id uint64) error {
 		_, err := connection.Exec(ctx, "SELECT shoal.drain($1)", id)
 		return err
 	})
+}
+
+// withWarnings returns a command's context, whose connections print the cluster's warnings.
+func withWarnings(command *cobra.Command) context.Context {
+	return client.WithWarnings(command.Context(), func(message string) { fmt.Fprintln(command.ErrOrStderr(), "warning:", message) })
 }

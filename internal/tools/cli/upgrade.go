@@ -65,7 +65,7 @@ func newUpgradeFinalizeCommand() *cobra.Command {
 	}
 	command.RunE = addTargetFlags(command).run(func(command *cobra.Command, target client.Target, _ []string) error {
 		var active int
-		ctx := client.WithWarnings(command.Context(), func(message string) { fmt.Fprintln(command.ErrOrStderr(), "warning:", message) })
+		ctx := withWarnings(command)
 		err := target.Retry(ctx, 0, func(connection *pgx.Conn) error {
 			return connection.QueryRow(ctx, "SELECT shoal.finalize_upgrade()").Scan(&active)
 		})

@@ -365,3 +365,13 @@ func (t *Table) indexNames() (names []string) {
 	}
 	return slices.DeleteFunc(append(names, t.Rules.KeyName), func(name string) bool { return name == "" })
 }
+
+// HasLostIndexes reports whether an index waits for REINDEX.
+func (c *Catalog) HasLostIndexes() bool {
+	for _, table := range c.Tables {
+		if slices.ContainsFunc(table.Rules.Indexes, func(index Index) bool { return index.Lost }) {
+			return true
+		}
+	}
+	return false
+}
