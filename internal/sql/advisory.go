@@ -27,7 +27,8 @@ type advisoryLock struct {
 // LockAdvisory implements builtin.Advisor.
 func (x *execution) LockAdvisory(key string, waits, forTransaction bool) (bool, error) {
 	s := x.session
-	if err := cmp.Or(x.authorize(catalog.WriteRole), x.catalog.CheckV7("an advisory lock"), x.CheckWanted()); err != nil {
+	// A lock belongs to no plant, so it would let such a user hold up the jobs of all others.
+	if err := cmp.Or(x.authorize(catalog.WriteRole|catalog.EveryPlant), x.catalog.CheckV7("an advisory lock"), x.CheckWanted()); err != nil {
 		return false, err
 	}
 	lock := s.advisory[key]

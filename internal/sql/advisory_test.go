@@ -56,3 +56,14 @@ func TestATransactionThatOnlyReadsIsToldOfItsLostLock(t *testing.T) {
 		s.Must("ROLLBACK")
 	}
 }
+
+func TestALimitedUserCannotKeepAnAdvisoryLockFromAnAdmin(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		_, admin, contractor := withContractor(t, "SELECT 1")
+		for _, call := range []string{"pg_advisory_lock(1)", "pg_try_advisory_xact_lock(0, 1)"} {
+			expectFailure(t, contractor, "SELECT "+call, pgerrcode.InsufficientPrivilege)
+		}
+		contractor.Must("SELECT pg_advisory_unlock_all()")
+		expect(t, admin, "SELECT pg_try_advisory_lock(1)", "t")
+	})
+}

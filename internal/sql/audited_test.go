@@ -95,3 +95,19 @@ func TestTheAuditLogIsNotAskedForWithoutTheClock(t *testing.T) {
 	_, err := c.Session(t).Run("TABLE shoal.audit_log")
 	expectCode(t, err, sqlstate.Unavailable)
 }
+
+func TestTheAuditLogHasAnUpdateOfManyRows(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		c.Session(t).Must("CREATE TABLE limits (id int PRIMARY KEY, highest int); INSERT INTO limits SELECT n, n FROM generate_series(1, 200) n")
+		recorded := make(chan []backend.Event, 1)
+		log := &audit.Log{Now: c.Now, Record: func(_ context.Context, events ...backend.Event) { recorded <- events }}
+		c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c, Audit: log})
+		s := c.Session(t)
+		s.Must("UPDATE limits SET highest = 1 WHERE id = 1")
+		s.Must("UPDATE limits SET highest = 0")
+		if first := (<-recorded)[0]; first.Kind != "update" || first.Text != "UPDATE limits SET highest = 0" {
+			t.Errorf("the log has %+v", first)
+		}
+	})
+}

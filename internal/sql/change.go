@@ -235,6 +235,9 @@ func (c *change) proposeAndWrite(x *execution) ([]*rowChange, error) {
 	if err := c.queryHidden(x, batch.add); err != nil {
 		return nil, err
 	}
+	if c.Kind == bind.Update {
+		x.audited.NoteUpdate(len(batch.changes))
+	}
 	if c.Kind == bind.Delete && !c.cascades() {
 		if err := x.announceDeletion(len(batch.changes)); err != nil {
 			return nil, err

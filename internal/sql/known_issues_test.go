@@ -1,16 +1,12 @@
 package sql_test
 
 import (
-	"context"
 	"slices"
 	"strings"
 	"testing"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
-	"shoal/internal/sql/audit"
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/version"
 )
 
@@ -37,52 +33,12 @@ func TestARecoveryCanKnowOfARewriteFromBeforeFinalizing(t *testing.T) {
 	expectToFail(t, isForgotten, "a survivor that missed the rewrite would free the rows as a dropped table's")
 }
 
-func TestAnOldRollUpOfMonthsWithFrozenPartsAgreesWithItsText(t *testing.T) {
-	const months = "SELECT time_bucket('1 month', ts, origin => '2026-01-15'), count(*) FROM readings GROUP BY 1"
-	c := sqltest.New(t)
-	s := c.Session(t)
-	setClusterVersion(t, c, version.V6)
-	s.Must("INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2026-02-03Z', 1); CREATE MATERIALIZED VIEW kept WITH (timescaledb.continuous) AS " + months)
-	_ = c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
-		c.SetFreeze(c.FrozenTable("kept").ID, catalog.Freeze{Source: c.Tables["readings"].ID})
-		return nil
-	})
-	finalize(t, c)
-	expectToFail(t, s.Must("TABLE kept").String() != s.Must(months).String(), "its months start on the 1st")
-}
-
 func TestANodeThatIsCutOffShowsNoCatalogToAUserWhoMayHaveBeenDropped(t *testing.T) {
 	c := sqltest.New(t)
 	c.Session(t).Must("CREATE TABLE recipes (id int PRIMARY KEY)")
 	c.Engine = sql.NewEngine(sql.Config{Reader: cutOffReader{c}, Writer: c, Schema: c, Admin: c})
 	got, err := c.Session(t).Run("SELECT relname FROM pg_class WHERE relname = 'recipes'")
 	expectToFail(t, err == nil && got.String() == "recipes", "it answers from its own copy")
-}
-
-func TestTheAuditLogHasAnUpdateOfManyRows(t *testing.T) {
-	c := sqltest.New(t)
-	c.Session(t).Must("CREATE TABLE limits (id int PRIMARY KEY, highest int); INSERT INTO limits SELECT n, n FROM generate_series(1, 200) n")
-	var texts string
-	record := func(_ context.Context, events ...backend.Event) {
-		for _, event := range events {
-			texts += event.Text
-		}
-	}
-	store := func(ctx context.Context, event backend.Event) error {
-		record(ctx, event)
-		return nil
-	}
-	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c, Audit: &audit.Log{Now: c.Now, Record: record, Store: store}})
-	c.Session(t).Must("UPDATE limits SET highest = 0")
-	expectToFail(t, !strings.Contains(texts, "UPDATE limits"), "it has no entry")
-}
-
-func TestALimitedUserCannotKeepAnAdvisoryLockFromAnAdmin(t *testing.T) {
-	onFakeClock(t, func(t *testing.T) {
-		_, admin, contractor := withContractor(t, "SELECT 1")
-		_, _ = contractor.Run("SELECT pg_advisory_lock(1)")
-		expectToFail(t, admin.Must("SELECT pg_try_advisory_lock(1)").String() == "f", "the admin cannot have it")
-	})
 }
 
 func TestDroppingASerialsDefaultKeepsItsSequence(t *testing.T) {

@@ -231,5 +231,38 @@ func TestFinalizingMovesNoShiftsOfAnOldViewAndNoFrozenMonths(t *testing.T) {
 	want := s.Must(all).String()
 	finalize(t, c)
 	expectRows(t, s, all, want)
-	expectRows(t, s, "SELECT string_agg(name, ' ' ORDER BY name) FROM shoal.definitions WHERE statement LIKE '%functions_of%'", "days kept shifts")
+	expectRows(t, s, "SELECT string_agg(name, ' ' ORDER BY name) FROM shoal.definitions WHERE statement LIKE '%functions_of%'", "kept")
+}
+
+func TestAnOldViewThatKeepsItsBucketsAgreesWithItsStoredText(t *testing.T) {
+	const rollup = "MATERIALIZED VIEW kept WITH (timescaledb.continuous)"
+	for _, each := range []struct{ kind, call string }{
+		{rollup, "time_bucket('1 month', ts, origin => '2026-01-15')"},
+		{rollup, "time_bucket('3 months', ts, 'America/Chicago', /* , */ '2026-01-01')"},
+		{rollup, "time_bucket('2 months', ts, origin := ('2026-01-20 06:00+01')::timestamptz, timezone => 'Europe/Berlin', \"offset\" => '6 hours')"},
+		{"VIEW kept", "time_bucket('8 hours', ts, 'Europe/Berlin', origin => timestamp '2026-01-01 05:00')"},
+		{"VIEW kept", "time_bucket('1 day', ts, 'Asia/Tokyo', make_date(2026, 1, 1) -- a day\n)"},
+	} {
+		c, restored := sqltest.New(t), sqltest.New(t).Session(t)
+		s := c.Session(t)
+		setClusterVersion(t, c, version.V6)
+		const fill = "INSERT INTO readings SELECT 'p', 'l', 'd', 's', timestamptz '2026-01-01Z' + h * interval '5 h', 1 FROM generate_series(0, 500) h"
+		s.Must(fill + "; CREATE " + each.kind + " AS SELECT " + each.call + ", count(*) FROM readings GROUP BY 1")
+		noError(t, c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
+			if frozen := c.FrozenTable("kept"); frozen != nil {
+				c.SetFreeze(frozen.ID, catalog.Freeze{Source: c.Tables["readings"].ID})
+			}
+			return nil
+		}))
+		want := s.Must("TABLE kept ORDER BY 1").String()
+		restored.Must(fill + "; CREATE " + strings.Replace(each.kind+" WITH (", ") WITH (", ", ", 1) + catalog.UnrevisedOption + ") AS " +
+			s.Must("SELECT pg_get_viewdef('kept')").String())
+		if notes := finalize(t, c); !strings.Contains(notes, "now has their origin") {
+			t.Errorf("%s: finalizing noted %s", each.call, notes)
+		}
+		for _, session := range []*sqltest.Session{s, restored} {
+			expectRows(t, session, "TABLE kept ORDER BY 1", want)
+			expectRows(t, session, strings.TrimSuffix(session.Must("SELECT pg_get_viewdef('kept')").String(), ";")+" ORDER BY 1", want)
+		}
+	}
 }

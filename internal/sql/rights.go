@@ -118,7 +118,7 @@ func (r rights) allow(user string, needed catalog.Role) error {
 		return sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this needs the role %s, and %q has the role %s", needed, user, role)
 	case needed.Has(catalog.EveryPlant) && r.plants != nil:
 		err := sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this concerns every plant, and %q is limited to some", user)
-		err.Hint = "Such a user cannot truncate, change a small table that is not by_plant, or read the views of shoal that name plants."
+		err.Hint = "Such a user cannot truncate, take an advisory lock, change a small table that is not by_plant, or read the views of shoal that name plants."
 		return err
 	}
 	return nil

@@ -18,7 +18,7 @@ func (rejection Rejection) Explain() string {
 	}
 	switch rejection.Reason.Main() {
 	case RejectedLate:
-		return "late: " + cmp.Or(rejection.Why, "the sensor already has a newer reading, or has just had this one deleted; if requests overlap, set the table's reorder_window, and to keep older data, its late_readings = 'store'")
+		return "late: " + cmp.Or(rejection.Why, "the sensor already has a newer reading; if requests overlap, set the table's reorder_window, and to keep older data, its late_readings = 'store'")
 	case RejectedConflict:
 		return "conflict: " + cmp.Or(rejection.Why, "the sensor has another value at the same time")
 	case RejectedExpired:

@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"shoal/internal/control/recovery"
@@ -93,6 +94,7 @@ func TestGivingUpTheHolderOfAnotherHistoryEmptiesTheIndexes(t *testing.T) {
 			})
 			c.Vouch(1, 2)
 			c.expectCount(3, "parts", 1)
+			c.Eventually(c.replaceFirstNode)
 			c.Restart(0)
 			c.Await(3, "t", "SELECT count(*) > 0 FROM shoal.events WHERE kind = 'two_histories' AND node_id = 1")
 			c.Kill(0)
@@ -104,6 +106,22 @@ func TestGivingUpTheHolderOfAnotherHistoryEmptiesTheIndexes(t *testing.T) {
 			c.expectCode(3, duplicate, "23505")
 		})
 	}
+}
+
+// replaceFirstNode fails until nodes 2, 3 and 4 have all ranges, which then keep their majority when node 2 finds that it was rolled back.
+func (c scene) replaceFirstNode(ctx context.Context) error {
+	admin := c.Node(3).Admin()
+	ranges, err := admin.Ranges(ctx)
+	for _, r := range ranges {
+		if _, holds := r.Range.ReplicaOn(1); holds {
+			to := topology.NodeID(4)
+			if _, holds = r.Range.ReplicaOn(to); holds {
+				to = 3
+			}
+			err = errors.Join(err, admin.Move(ctx, r.Range.ID, 1, to), errors.New("it has yet to be seen to move"))
+		}
+	}
+	return err
 }
 
 // expectCode repeats a statement until it succeeds, or fails with some code, and demands the latter.

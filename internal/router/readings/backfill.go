@@ -83,7 +83,11 @@ func (s *readingStream) backfill(ctx context.Context, snapshot backend.Snapshot,
 		sorted, rejected = s.withoutDeferred(round.refuseUnfit(rest, rejected))
 		slices.SortFunc(sorted, compareForAppend)
 	}
+	isGuarded := len(sorted) > 0 && s.guard().Arrived != 0
 	for _, r := range sorted {
+		if isGuarded {
+			backend.Reject(&r, backend.RejectedLate, mayBeCopy)
+		}
 		rejected = append(rejected, rejectedReading{r, backend.RejectedLate})
 	}
 	return rejected, nil

@@ -48,12 +48,24 @@ const (
 	takesZero
 )
 
+// mayBeCopy is why a reading is late that no newer one follows.
+const mayBeCopy = "the sensor's reading of that time has lately been deleted, and this post may be a copy that was held up on its way; " +
+	"to put it there, post it with X-Shoal-Deadline, or use SQL or an import"
+
 // settle sorts the skipped readings, returns the repeats, and appends the others to rejected. A sensor had
 // something as new by the highest stamp, so no ordinary write changes what it holds at their times.
 func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, rejected []rejectedReading) (repeats []backend.Reading, _ []rejectedReading, _ error) {
 	slices.SortFunc(skipped, compareForAppend)
-	verdicts, err := s.compare(ctx, command.Terms{}, skipped)
+	var terms command.Terms
+	if s.guard().Arrived != 0 {
+		// That tells the readings which only their guard has kept out.
+		terms.Checked = s.highest
+	}
+	verdicts, err := s.compare(ctx, terms, skipped)
 	for i, v := range verdicts {
+		if v == vacant && terms.Checked != 0 {
+			backend.Reject(&skipped[i], backend.RejectedLate, mayBeCopy)
+		}
 		if v == sameValue {
 			repeats = append(repeats, skipped[i])
 		} else {

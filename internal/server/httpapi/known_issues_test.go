@@ -60,6 +60,11 @@ func TestAPostWithNoDeadlineBringsNoTruncatedReadingBack(t *testing.T) {
 	expectToFail(t, isSaved, "the reading is back")
 }
 
+func TestAPostWithNoDeadlinePutsAnotherValueWhereOneWasJustDeleted(t *testing.T) {
+	isSaved := savesSeven(t, []string{"@ n=8 1", "DELETE FROM readings WHERE device = 'd'", "@ n=7 1"})
+	expectToFail(t, !isSaved, "it is rejected as late")
+}
+
 func TestAPostWithNoDeadlineBringsNoDeletedReadingBackBeforeFinalizing(t *testing.T) {
 	isSaved := savesSeven(t, []string{"@ n=7 1", "DELETE FROM readings WHERE device = 'd'", "@ n=7 1"}, nodetest.Unfinalized)
 	expectToFail(t, isSaved, "the reading is back")

@@ -13,7 +13,7 @@ import (
 func TestAPostWithNoDeadlineBringsNoDeletedReadingBack(t *testing.T) {
 	t.Parallel()
 	c := nodetest.Start(t, 1)
-	post := func(device, deadline string, seconds ...int) {
+	post := func(device, deadline string, seconds ...int) (said string) {
 		t.Helper()
 		var lines strings.Builder
 		for _, s := range seconds {
@@ -28,9 +28,11 @@ func TestAPostWithNoDeadlineBringsNoDeletedReadingBack(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer reply.Body.Close()
-		if text, _ := io.ReadAll(reply.Body); reply.StatusCode >= http.StatusInternalServerError {
+		text, _ := io.ReadAll(reply.Body)
+		if reply.StatusCode >= http.StatusInternalServerError {
 			t.Fatalf("%s", text)
 		}
+		return string(text)
 	}
 	var many []int
 	for s := 10; s < 100; s++ {
@@ -44,7 +46,9 @@ func TestAPostWithNoDeadlineBringsNoDeletedReadingBack(t *testing.T) {
 			post(device, "", append([]int{1}, sent...)...)
 			c.Await(0, "", "DELETE FROM "+of+" AND value > 1")
 			c.Await(0, "", "DELETE FROM text_"+of)
-			post(device, "", sent...)
+			if said := post(device, "", sent...); !strings.Contains(said, "X-Shoal-Deadline") || strings.Contains(said, "late_readings") {
+				t.Errorf("%s is told %s", device, said)
+			}
 			c.Await(0, "1 0", "SELECT concat((SELECT count(*) FROM "+of+"), ' ', (SELECT count(*) FROM text_"+of+"))")
 			c.Await(0, fmt.Sprint(len(sent)), "SELECT count(*) FROM rejected_"+of+" AND reason = 'late'")
 			post(device, "9000000000000", sent...)

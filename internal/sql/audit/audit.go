@@ -36,6 +36,8 @@ const (
 	Truncate   Action = "truncate"
 	// Delete removes rows.
 	Delete Action = "delete"
+	// Update changes many rows.
+	Update Action = "update"
 	// Correction deletes, backfills or frees readings.
 	Correction Action = "correction"
 	// Cluster moves ranges or nodes by hand.

@@ -95,6 +95,13 @@ func (s *Statement) AnnounceDeletion(ctx context.Context, by Actor, rows int, so
 	return nil
 }
 
+// NoteUpdate has End log an UPDATE of many rows. A program may make one with every request, so it waits for no entry.
+func (s *Statement) NoteUpdate(rows int) {
+	if rows >= manyRows {
+		s.routine = Update
+	}
+}
+
 // NoteRoutine has End log a change among the attempts.
 func (s *Statement) NoteRoutine(action Action) { s.routine = action }
 

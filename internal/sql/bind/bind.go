@@ -168,7 +168,7 @@ type binder struct {
 	// onString, if set, is told of each string and the type that it is read as.
 	onString func(at int32, text string, t types.Type)
 	// onOrigin, if set, is told of each call of time_bucket that may have an origin.
-	onOrigin func(*builtin.Function, []plan.Expr)
+	onOrigin func(*pg.FuncCall, *builtin.Function, []plan.Expr)
 	// quoted collects the strings of a definition by their offsets. It is nil for any other statement.
 	quoted map[int32]quotedLiteral
 

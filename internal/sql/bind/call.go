@@ -70,7 +70,7 @@ func (b *binder) resolveCall(node *pg.FuncCall, s *scope) (*builtin.Function, []
 	args, argNames := b.arguments(node, s)
 	f, err := b.findFunction(at, names, typesOf(args), argNames)
 	if err == nil && !collatesAsC(node.Args...) {
-		f = b.revised(f, args)
+		f = b.revisedCall(node, f, args)
 	}
 	// A call of a type's name is a cast.
 	if wanted, isType := types.Named(name); err != nil && isType && len(args) == 1 && wanted != types.Unknown {

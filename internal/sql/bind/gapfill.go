@@ -96,7 +96,7 @@ func (b *binder) gapFillCall(node *pg.FuncCall, s *scope) plan.Expr {
 		if err != nil {
 			b.failUndefinedFunction(at, gapFillName, bucketArgs)
 		}
-		return b.intern(b.revised(f, bucketArgs))
+		return b.intern(b.revisedCall(node, f, bucketArgs))
 	}
 	bucket, next := resolve("time_bucket"), resolve(builtin.NextBucketName)
 	g := &gapFill{at: at, bucket: b.apply(at, bucket, bucketArgs), next: next}

@@ -26,9 +26,6 @@ func (b *binder) revised(f *builtin.Function, args []plan.Expr) *builtin.Functio
 		return f
 	}
 	newer, revision := f.Revised(f.Args)
-	if revision == builtin.WholeOrigins && b.onOrigin != nil {
-		b.onOrigin(f, args)
-	}
 	if b.keepsOld(revision, f, args) {
 		b.keptOld = b.keptOld || len(b.views) == 1
 		return f
@@ -39,6 +36,16 @@ func (b *binder) revised(f *builtin.Function, args []plan.Expr) *builtin.Functio
 		newer, _ = f.Revised(argTypes)
 	}
 	return newer
+}
+
+// revisedCall is revised for a call that is written out.
+func (b *binder) revisedCall(node *pg.FuncCall, f *builtin.Function, args []plan.Expr) *builtin.Function {
+	if b.onOrigin != nil && len(b.views) == 1 {
+		if _, revision := f.Revised(f.Args); revision == builtin.WholeOrigins {
+			b.onOrigin(node, f, args)
+		}
+	}
+	return b.revised(f, args)
 }
 
 // keepsOld reports whether the view that is being bound was made before a revision, and depends on that.

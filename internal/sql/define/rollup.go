@@ -16,6 +16,7 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 const rollupNoun = "materialized view"
@@ -75,6 +76,9 @@ func (e *editor) createRollup(node *pg.CreateTableAsStmt) error {
 			name, types.Format(types.Timestamptz, types.NewTimestamp(freed), nil), rollup.Source.Name))
 	}
 	frozen := e.catalog.AddFrozen(name, rollup.Source.ID)
+	if view := e.catalog.Views[name]; !view.Revised && e.catalog.ClusterVersion >= version.V8 {
+		spellOutOrigins(e.catalog, view)
+	}
 	return e.setFirstOptions(frozen, slices.DeleteFunc(slices.Clone(into.Options), func(item *pg.Node) bool { return isViewOption(item) || isContinuous(item) }))
 }
 

@@ -24,6 +24,7 @@ func (e *editor) createPlainView(node *pg.ViewStmt) error {
 	}
 	if view := e.catalog.Views[node.View.Relname]; !view.Revised && e.catalog.ClusterVersion >= version.V8 {
 		restoreOrigins(e.catalog, view)
+		spellOutOrigins(e.catalog, view)
 	}
 	return nil
 }

@@ -163,3 +163,24 @@ func WithCasts(query string, typeNames map[int32]string) (string, error) {
 	}
 	return query, nil
 }
+
+// WithArgument returns a query that has been kept, with another text for an argument of the call that starts at an offset.
+// The argument keeps its name, if it has one.
+func WithArgument(query string, call int32, position int, isNamed bool, change func(old string) string) (string, error) {
+	tokens, err := (&Statement{Text: query}).scanTokens()
+	if err != nil {
+		return "", err
+	}
+	rest := after(tokens[tokenAt(tokens, call):], '(')
+	length := func() int { return end(rest, func(t *pg.ScanToken) bool { return t.Token == ',' || t.Token == ')' }) }
+	for range position {
+		rest = rest[length()+1:]
+	}
+	if rest = rest[:length()+1]; isNamed {
+		rest = rest[1+slices.IndexFunc(rest, func(t *pg.ScanToken) bool {
+			return t.Token == pg.Token_EQUALS_GREATER || t.Token == pg.Token_COLON_EQUALS
+		}):]
+	}
+	from, to := rest[0].Start, rest[len(rest)-1].Start
+	return query[:from] + change(query[from:to]) + query[to:], nil
+}

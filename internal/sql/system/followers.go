@@ -34,9 +34,7 @@ func exportLogPage(s Session, args []types.Value) (types.Value, error) {
 func markMoment(s Session, args []types.Value) (types.Value, error) {
 	const mostBytes = 4 << 10
 	var mark export.Mark
-	if err := checkV8(s); err != nil {
-		return types.Null(), err
-	} else if text := args[0].Text(); len(text) > mostBytes || json.Unmarshal([]byte(text), &mark) != nil || mark.Follower == "" {
+	if text := args[0].Text(); len(text) > mostBytes || json.Unmarshal([]byte(text), &mark) != nil || mark.Follower == "" {
 		return invalid("that is no mark of a following backup")
 	}
 	isLeft, err := s.Backup().LeaveMark(s.Context(), mark, args[1].Text(), topology.Stamp(args[2].Int()))

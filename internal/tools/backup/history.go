@@ -8,9 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/storage/export"
+	"shoal/internal/tools/client"
 	"shoal/internal/values/version"
 )
 
@@ -22,7 +24,7 @@ var (
 	errUnmarked = errors.New("until shoal upgrade finalize, nothing shows that a cluster has not been put back while no follower saw it, so it needs a new backup")
 )
 
-// watch stands in for marks before cluster version 8. A cluster that is put back breaks its connections, and its stamps are then
+// watch stands in for marks, which nodes of release 0.6.0 cannot take. A cluster that is put back breaks its connections, and its stamps are then
 // behind for as long as it has lost. So that can pass unseen only if a new connection follows some time with no snapshot.
 // Any goroutine may use it.
 type watch struct {
@@ -48,7 +50,7 @@ func (w *watch) note(connection map[string]any, now time.Time) error {
 	return nil
 }
 
-// isMarked reports whether a moment's follower has left a mark for it.
+// isMarked reports whether a moment's follower is sure to have left a mark for it.
 func (m *Manifest) isMarked() bool { return m.Follower != "" && m.Moment.Version >= version.V8 }
 
 // checkStart fails if the last moment may be of another history, and no mark can tell. A backup that has come since the program's
@@ -72,20 +74,26 @@ func (w *logWriter) checkStart(ctx context.Context) error {
 
 // leaveMark comes after all that the next moment needs has been read. It fails unless the cluster has the mark of the last.
 func (w *logWriter) leaveMark(ctx context.Context, connection *pgx.Conn, next *Manifest) error {
-	if !next.isMarked() {
-		return nil
-	}
-	var earlier string
+	earlier, stamp := "", w.sampler.marked
 	if w.last.isMarked() {
-		earlier = w.last.Follower
+		earlier, stamp = w.last.Follower, w.last.Moment.Stamp
+	} else if stamp != 0 {
+		earlier = w.sampler.follower
 	}
 	mark, _ := json.Marshal(export.Mark{Follower: next.Follower, Stamp: next.Moment.Stamp, Place: w.store.String(), Saved: w.savedUntil})
 	var isLeft bool
-	err := connection.QueryRow(ctx, "SELECT shoal.mark_moment($1, $2, $3)", string(mark), earlier, int64(w.last.Moment.Stamp)).Scan(&isLeft)
-	if err == nil && !isLeft {
+	err := connection.QueryRow(ctx, "SELECT shoal.mark_moment($1, $2, $3)", string(mark), earlier, int64(stamp)).Scan(&isLeft)
+	switch {
+	case client.Code(err) == pgerrcode.UndefinedFunction && !next.isMarked():
+		// The node runs release 0.6.0.
+		return nil
+	case err != nil:
+		return err
+	case !isLeft:
 		return errWentBack
 	}
-	return err
+	w.sampler.marked = next.Moment.Stamp
+	return nil
 }
 
 // checkEvery is how often a follower makes sure that the place still has its files.

@@ -1,14 +1,17 @@
 package backup
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"os"
 	"path"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"shoal/internal/server/node/nodetest"
 	"shoal/internal/storage/export"
 	"shoal/internal/system/durable"
 	"shoal/internal/system/objects"
@@ -180,12 +183,37 @@ func TestAFollowerTakesOneBackupForANewClusterVersion(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. A cluster may have been put back whenever a connection is new.
-func TestAClusterWithNoMarksIsInDoubtHoweverSoonItReturns(t *testing.T) {
-	var w watch
-	began := time.Unix(1000, 0)
-	if w.note(map[string]any{}, began) == nil && w.note(map[string]any{}, began.Add(3*time.Second)) == nil {
-		t.Skip("expected to fail: the follower goes on")
+func TestAnUnfinalizedClusterIsKnownToBePutBackHoweverSoonItReturns(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1, nodetest.Unfinalized)
+	store, err := objects.Open(t.TempDir(), os.Getenv)
+	if err != nil {
+		t.Fatal(err)
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	w := logWriter{Follower: &Follower{store: store}, last: momentOf("", 10, 10), sampler: &sampler{follower: "own"}}
+	wentBack := func(stamp topology.Stamp) (isKnown bool) {
+		next := momentOf("own", stamp, 10)
+		c.Eventually(func(ctx context.Context) error {
+			err := w.leaveMark(ctx, c.Connect(0), next)
+			if isKnown = errors.Is(err, errWentBack); isKnown {
+				return nil
+			}
+			return err
+		})
+		w.last = next
+		return isKnown
+	}
+	first := wentBack(20)
+	c.Crash(0)
+	image := c.CopyDisk(0)
+	c.Restart(0)
+	if first || wentBack(30) {
+		t.Fatal("a restart is taken for a return to an image")
+	}
+	c.Crash(0)
+	c.RollBackVolume(0, image)
+	c.Restart(0)
+	if !wentBack(40) {
+		t.Error("the follower goes on")
+	}
 }

@@ -33,6 +33,8 @@ type sampler struct {
 	sampled func(*Manifest)
 
 	watch watch
+	// marked is the stamp of the last mark that the follower has left, for moments that cannot say so. It belongs to the logWriter.
+	marked topology.Stamp
 
 	mu      sync.Mutex
 	waiting []*Manifest
