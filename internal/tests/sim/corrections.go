@@ -54,11 +54,11 @@ func (s *correctedSensor) deletedSince(time int64, since topology.Stamp) bool {
 	return s.deleted > since+command.DeletionMemory || slices.ContainsFunc(s.readings, func(r correctedReading) bool { return r.time == time && r.deleted > since })
 }
 
-// writesCorrected reports whether a Write is for correctedTable.
+// writesCorrected reports whether a Write is for correctedTable or its statuses.
 func writesCorrected(envelope *command.Envelope) bool {
 	var runs command.Runs
 	runs.Reset(envelope.Append)
-	return len(envelope.Late) > 0 || runs.Next() && runs.Sensors[0].Table == correctedTable
+	return len(envelope.Late) > 0 || runs.Next() && (runs.Sensors[0].Table == correctedTable || runs.Sensors[0].Table == statusTable)
 }
 
 // writeCorrected follows the rules of docs/internals/formats/commands.md.
@@ -80,13 +80,13 @@ func (r *storedRange) writeCorrected(envelope *command.Envelope) (result command
 	for i, body := range bodies {
 		isLate := i == 0 && len(envelope.Late) > 0
 		for runs.Reset(body); runs.Next(); {
-			s := &r.contents[deviceNumber(keys.Key(runs.Device))].corrected
+			s := r.sensorOfRun(&runs)
 			for k, time := range runs.Times {
 				ever, left := s.newest()
 				if held[keys.Key(runs.Device)] {
 					result.Held = append(result.Held, position)
 				} else if isLate || time > left {
-					s.readings = append(slices.Clip(s.readings), correctedReading{reading: reading{time, runs.Values[k], r.last}})
+					s.readings = append(slices.Clip(s.readings), correctedReading{reading: reading{time, storedValue(envelope, &runs, runs.Values[k]), r.last}})
 					if time <= ever {
 						s.filled = r.last
 					}
@@ -109,14 +109,14 @@ func (r *storedRange) heldDevices(e *command.Envelope) (held map[keys.Key]bool, 
 			continue
 		}
 		for runs.Reset(body); runs.Next(); {
-			s := &r.contents[deviceNumber(keys.Key(runs.Device))].corrected
+			s := r.sensorOfRun(&runs)
 			ever, left := s.newest()
 			deleted := slices.ContainsFunc(runs.Times, func(time int64) bool {
 				return (i == 0 && e.Since < e.Checked && !e.PassesLate || i == 1 && time > left && time <= ever) && s.deletedSince(time, e.Since) && (!e.PassesOverwrites || s.isBarred(time))
 			})
 			overtaken = overtaken || deleted
 			filled := s.filled > e.Checked && (s.deleted > e.Checked || slices.ContainsFunc(s.readings, func(r correctedReading) bool { return slices.Contains(runs.Times, r.time) }))
-			if deleted || i == 0 && filled || i == 1 && e.Checked != 0 && runs.Times[0] <= left {
+			if deleted || i == 0 && filled || i == 1 && (e.Checked != 0 && runs.Times[0] <= left || r.isBehindStatuses(e, &runs)) {
 				held[keys.Key(runs.Device)] = true
 			}
 		}
@@ -200,8 +200,8 @@ func (b *batch) OnlyInMemory(catalog.TableID, int, int32, scan.Window) ([]int64,
 }
 
 // correctedReadings returns what the view shows of the batch's sensor in a window, oldest first.
-func (b *batch) correctedReadings(window scan.Window) (times []int64, values []float64) {
-	for _, r := range b.contents[b.device].corrected.readings {
+func (b *batch) correctedReadings(table catalog.TableID, window scan.Window) (times []int64, values []float64) {
+	for _, r := range b.contents[b.device].sensorOf(table).readings {
 		if r.shownAt(b.read.Stamp) && r.time >= window.From && r.time <= window.To {
 			i, _ := slices.BinarySearch(times, r.time)
 			times, values = slices.Insert(times, i, r.time), slices.Insert(values, i, r.value)
@@ -211,8 +211,8 @@ func (b *batch) correctedReadings(window scan.Window) (times []int64, values []f
 }
 
 // Summarize gives a backfill the time of the sensor's newest reading.
-func (b *batch) Summarize(_ catalog.TableID, _ int, _ []int32, window scan.Window, _ scan.Need, out []scan.Summary) error {
-	if times, _ := b.correctedReadings(window); len(times) > 0 {
+func (b *batch) Summarize(table catalog.TableID, _ int, _ []int32, window scan.Window, _ scan.Need, out []scan.Summary) error {
+	if times, _ := b.correctedReadings(table, window); len(times) > 0 {
 		out[0] = scan.Summary{Count: 1, LastTime: times[len(times)-1]}
 	}
 	return nil
@@ -234,7 +234,7 @@ func answerCorrected(views []scan.View, out []byte) (_ []byte, err error) {
 	for i := 0; i < len(views) && err == nil; i++ {
 		err = views[i].Batches(func(visited scan.Batch) error {
 			b := visited.(*batch)
-			times, values := b.correctedReadings(scan.Window{To: math.MaxInt64})
+			times, values := b.correctedReadings(correctedTable, scan.Window{To: math.MaxInt64})
 			out = wire.AppendUint(append(out, byte(b.device)), len(times))
 			for k, time := range times {
 				out = wire.AppendFloat(wire.AppendInt(out, time), values[k])

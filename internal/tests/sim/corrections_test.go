@@ -15,3 +15,8 @@ func runCorrections(t *testing.T, storesLate bool) {
 func TestRivalCorrectionsEndAsInSomeOrder(t *testing.T) {
 	playSeeds(t, 2, func(c *simulation) { c.setup.corrections, c.setup.storesLate, c.setup.rivals = true, true, true }, func(r Report) int { return r.Corrections })
 }
+
+// TestPostsWithStatuses has a client send lines as a post does, which takes other commands than the other clients' writes.
+func TestPostsWithStatuses(t *testing.T) {
+	playSeeds(t, 4, func(c *simulation) { c.setup.posts, c.setup.storesLate = true, c.chance(0.5) }, func(r Report) int { return r.Corrections })
+}

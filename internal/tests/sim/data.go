@@ -25,6 +25,7 @@ const (
 	listTable
 	correctedTable
 	restoredTable
+	statusTable
 )
 
 func sensorNames() []string { return []string{"a", "b"} }
@@ -70,6 +71,7 @@ type contents [deviceCount]device
 type device struct {
 	sensors   [sensorCount]series
 	corrected correctedSensor
+	statuses  correctedSensor
 	rows      []row
 	barrier   uint64
 	// barred has the times of restoredTable that a Bar has listed.

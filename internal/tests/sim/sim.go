@@ -105,6 +105,8 @@ type setup struct {
 	hubs bool
 	// corrections adds a client that deletes and backfills, and with storesLate also writes late readings and overwrites. No seed draws them.
 	corrections, storesLate bool
+	// posts adds one that sends values with and without statuses instead. No seed draws it.
+	posts bool
 	// rivals has that client send two changes of one device at once.
 	rivals bool
 	// locks adds a client that locks the table of rows. No seed draws it.
@@ -347,6 +349,8 @@ func (c *simulation) torment() {
 	c.keepDoing(s.length/4, func() { c.forgetVerdicts(c.anyServer()) })
 	if s.corrections {
 		c.startCorrecting()
+	} else if s.posts {
+		c.startPosting()
 	}
 	if s.seals {
 		c.startSealing()

@@ -87,11 +87,16 @@ func (b *batch) Devices() []string {
 	return []string{name}
 }
 
-func (*batch) Sensors(catalog.TableID) []string { return sensorNames() }
+func (*batch) Sensors(table catalog.TableID) []string {
+	if table == statusTable {
+		return []string{statusSensor()}
+	}
+	return sensorNames()
+}
 
 func (b *batch) Readings(table catalog.TableID, sensor int, _ int32, window scan.Window, _ bool, visit func([]int64, []float64) bool) error {
-	if table == correctedTable {
-		visit(b.correctedReadings(window))
+	if table == correctedTable || table == statusTable {
+		visit(b.correctedReadings(table, window))
 		return nil
 	}
 	readings, err := b.visible(sensor, true)
