@@ -1,13 +1,11 @@
 package sql_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/values/version"
 )
 
 // Each test of this file shows a known issue, and is expected to fail.
@@ -19,18 +17,6 @@ func expectToFail(t *testing.T, shows bool, symptom string) {
 		t.Skip("expected to fail: " + symptom)
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")
-}
-
-func TestARecoveryCanKnowOfARewriteFromBeforeFinalizing(t *testing.T) {
-	c := sqltest.New(t)
-	s := c.Session(t)
-	setClusterVersion(t, c, version.V7)
-	s.Must("CREATE TABLE jobs (id int PRIMARY KEY, hours int); INSERT INTO jobs VALUES (1, 1)")
-	former := c.Catalog().Tables["jobs"].ID
-	s.Must("ALTER TABLE jobs ALTER hours TYPE numeric")
-	finalize(t, c)
-	isForgotten := c.Catalog().TableByID(former) == nil && !slices.Contains(c.Catalog().FormerIDs(), former)
-	expectToFail(t, isForgotten, "a survivor that missed the rewrite would free the rows as a dropped table's")
 }
 
 func TestANodeThatIsCutOffShowsNoCatalogToAUserWhoMayHaveBeenDropped(t *testing.T) {

@@ -42,6 +42,24 @@ func (k KeptRows) String() string {
 	return fmt.Sprintf("%s, as ALTER TABLE has lately stored them again; the earlier rows are kept in the table %q", lack, k.In)
 }
 
+// readRewrites returns the reasons of the events that keep the rewrites from before cluster version 8.
+func (s service) readRewrites(ctx context.Context) (reasons []string, _ error) {
+	events, err := s.meta.Events(ctx, backend.ClusterEvents)
+	for _, event := range events {
+		if event.Kind == catalog.EventRewrite {
+			reasons = append(reasons, event.Reason)
+		}
+	}
+	return reasons, err
+}
+
+func (s service) formerIDs() []catalog.TableID {
+	if len(s.rewrites) == 0 {
+		return s.meta.Catalog().FormerIDs()
+	}
+	return s.meta.Catalog().WithRewrites(s.rewrites).FormerIDs()
+}
+
 // heldAmong returns those of some tables of which a replica has rows.
 func heldAmong(tables []catalog.TableID, data statemachine.Range) []catalog.TableID {
 	stored, ok := data.(*storage.Range)
@@ -106,12 +124,18 @@ func (found *survey) formersLeft(table *catalog.Table) (ids []catalog.TableID) {
 
 // keepRewritten comes before survivors are revived.
 func (s service) keepRewritten(ctx context.Context, found *survey, survivors []Copy, done *Plan) error {
-	if len(found.keepFormers(s.meta.Catalog().Clone(), survivors, nil)) == 0 {
+	if len(found.keepFormers(s.meta.Catalog().WithRewrites(s.rewrites), survivors, nil)) == 0 {
 		return nil
 	}
 	var added, all []KeptRows
 	err := s.announce(ctx, func(c *catalog.Catalog) {
-		added, all = found.keepFormers(c, survivors, nil), found.keepFormers(c, survivors, done.Kept)
+		recalled := c.WithRewrites(s.rewrites)
+		added, all = found.keepFormers(recalled, survivors, nil), found.keepFormers(recalled, survivors, done.Kept)
+		for _, kept := range added {
+			if kept.In != "" && c.Tables[kept.In] == nil {
+				c.Tables[kept.In] = recalled.Tables[kept.In]
+			}
+		}
 	})
 	if err != nil {
 		return fmt.Errorf("keeping the rows of tables that were stored again: %w", err)

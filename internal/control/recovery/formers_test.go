@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"shoal/internal/control/recovery"
+	"shoal/internal/server/node"
+	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tests/tier"
 	"shoal/internal/values/topology"
 )
@@ -25,6 +27,7 @@ func (c scene) missAndSurvive(statements ...string) {
 	for _, statement := range statements {
 		c.run(3, statement)
 	}
+	c.Eventually(c.Node(3).Meta().Flush)
 	c.Kill(0, 1)
 	c.Restart(2)
 }
@@ -32,16 +35,20 @@ func (c scene) missAndSurvive(statements ...string) {
 func TestRowsThatASurvivorHasOnlyFromBeforeARewriteAreKept(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
-	for name, change := range map[string]string{
-		"a type": "ALTER weight TYPE numeric",
-		"a key":  "DROP CONSTRAINT IF EXISTS parts_pkey, ADD PRIMARY KEY (plant, line, device, weight)",
+	for name, each := range map[string]struct {
+		change string
+		adjust []func(*node.Config)
+	}{
+		"a type":            {change: "ALTER weight TYPE numeric"},
+		"a key":             {change: "DROP CONSTRAINT IF EXISTS parts_pkey, ADD PRIMARY KEY (plant, line, device, weight)"},
+		"before finalizing": {"ALTER weight TYPE numeric", []func(*node.Config){nodetest.Unfinalized}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := withIdleNodes(t, 1)
+			c := withIdleNodes(t, 1, each.adjust...)
 			c.run(0, "CREATE TABLE IF NOT EXISTS parts (plant text, line text, device text, id serial, weight int, PRIMARY KEY (plant, line, device, id))")
 			c.run(0, "INSERT INTO parts SELECT 'p', 'l', 'd', g, g FROM generate_series(1, 100) g ON CONFLICT DO NOTHING")
 			c.expectCount(2, "parts", 100)
-			c.missAndSurvive("ALTER TABLE parts " + change)
+			c.missAndSurvive("ALTER TABLE parts " + each.change)
 			lost := []topology.NodeID{1, 2}
 			if plan := sendOrder(t, c.Cluster, 3, recovery.Order{Lost: lost}); len(plan.Kept) != 1 || plan.Kept[0].Table != "parts" {
 				t.Errorf("the plan keeps %v", plan.Kept)

@@ -33,7 +33,7 @@ type Copy struct {
 	// Absorbs, Frozen and Thawing say how it stands in merges. The last two are the names on the wire of replica.RangeStatus.MergeLocked and Unlocking.
 	Absorbs         []topology.RangeID
 	Frozen, Thawing bool
-	// Formers lists those of Catalog.FormerIDs under which it has rows. It needs cluster version 8.
+	// Formers lists those of Catalog.FormerIDs under which it has rows. Release 0.6.0 lists none.
 	Formers []catalog.TableID
 
 	// A Plan sets the rest, for a copy that it revives.

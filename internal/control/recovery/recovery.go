@@ -96,6 +96,8 @@ type service struct {
 	// claim is set while an order is applied, and lastSurveyed to the highest id that its first survey knew.
 	claim        claim
 	lastSurveyed topology.NodeID
+	// rewrites is set while an order is obeyed, for Catalog.WithRewrites.
+	rewrites []string
 }
 
 type revival struct {
@@ -167,6 +169,10 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 			return Plan{}, err
 		}
 	}
+	if !order.Apply {
+		// A plan is also shown if no replica of the meta range answers.
+		s.rewrites, _ = s.readRewrites(ctx)
+	}
 	found, err := s.survey(ctx, order.Lost)
 	if err != nil {
 		return Plan{}, err
@@ -187,7 +193,7 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 	if slices.Sort(plan.Vouched); !order.Apply {
 		plan.Reindex = s.needsReindex(ctx, known, &plan)
 		plan.Unmendable, plan.Gaps = found.unmendable(plan.Revive), describeGaps(known)
-		plan.Kept = found.keepFormers(known.Clone(), plan.Revive, nil)
+		plan.Kept = found.keepFormers(known.WithRewrites(s.rewrites), plan.Revive, nil)
 		return s.planLosses(ctx, found, plan)
 	}
 	if plan.MetaGone {
@@ -305,7 +311,10 @@ func (s service) spreadView(ctx context.Context) error {
 // reviveData surveys again after each pass. A revived replica applies its whole log, which may split
 // it into ranges that need reviving too, or merge it with one that then does not.
 // Two surveys must agree on a range, since one that falls within a split sees pieces that only seem to lack a majority.
-func (s service) reviveData(ctx context.Context, lost []topology.NodeID, done *Plan) error {
+func (s service) reviveData(ctx context.Context, lost []topology.NodeID, done *Plan) (err error) {
+	if s.rewrites, err = s.readRewrites(ctx); err != nil {
+		return fmt.Errorf("looking for tables that were stored again: %w", err)
+	}
 	var earlier, lockedEarlier []Copy
 	for range maxPasses {
 		found, err := s.survey(ctx, lost)

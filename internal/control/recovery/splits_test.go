@@ -21,9 +21,9 @@ import (
 )
 
 // withIdleNodes returns three nodes that hold every range, and some that hold none. Each of the devices a, m and z has a row and some readings.
-func withIdleNodes(t *testing.T, idle int) scene {
+func withIdleNodes(t *testing.T, idle int, adjust ...func(*node.Config)) scene {
 	t.Parallel()
-	c := scene{nodetest.Start(t, 3, func(config *node.Config) { config.DeadAfter = time.Hour }), t}
+	c := scene{nodetest.Start(t, 3, append(adjust, func(config *node.Config) { config.DeadAfter = time.Hour })...), t}
 	c.run(0, "ALTER SYSTEM SET shoal.balancing = off")
 	for range idle {
 		c.Add()

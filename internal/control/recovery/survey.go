@@ -292,7 +292,7 @@ func (s service) ask(ctx context.Context, node meta.Node, named []topology.NodeI
 	if node.State == meta.Removed {
 		return holdings{}, nil
 	}
-	q := question{s.claim, named, s.meta.Catalog().FormerIDs()}
+	q := question{s.claim, named, s.formerIDs()}
 	held, err := transport.CallValue[holdings](ctx, s.transport, node.ID, kindSurvey, q)
 	lost := slices.Contains(named, node.ID)
 	// One that has just started is dialed again only after a pause.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,7 +23,7 @@ type Former struct {
 
 // NoteFormer comes before a table's rows are stored again.
 func (c *Catalog) NoteFormer(table *Table) {
-	if c.ClusterVersion < version.V8 || table.ID >= FirstPrivateID {
+	if table.ID >= FirstPrivateID {
 		return
 	}
 	former := Former{ID: table.ID, Kind: table.Kind, PrimaryKey: slices.Clone(table.PrimaryKey)}
@@ -30,8 +31,41 @@ func (c *Catalog) NoteFormer(table *Table) {
 		column.NotNull, column.Default, column.Sequence = slices.Contains(table.PrimaryKey, i), "", nil
 		former.Columns = append(former.Columns, column)
 	}
-	all := append(slices.Clone(table.Formers), former)
-	table.Formers = all[max(0, len(all)-maxFormers):]
+	if c.ClusterVersion >= version.V8 {
+		table.addFormer(former)
+		return
+	}
+	encoded, _ := json.Marshal(rewrite{table.Name, former})
+	c.Note(EventRewrite, "%s%s", rewritePrefix, encoded)
+}
+
+func (t *Table) addFormer(former Former) {
+	all := append(slices.Clone(t.Formers), former)
+	t.Formers = all[max(0, len(all)-maxFormers):]
+}
+
+// EventRewrite is the kind of event that keeps a Former below cluster version 8, whose catalog has no place for one.
+// Its reason is rewritePrefix, and a rewrite as JSON.
+const EventRewrite, rewritePrefix = "rewrite", "a table's rows are stored again; a recovery may need their earlier form: "
+
+type rewrite struct {
+	Table  string
+	Former Former
+}
+
+// WithRewrites returns an editable copy of a catalog that also has the Formers of some such reasons. It must not be stored.
+func (c *Catalog) WithRewrites(reasons []string) *Catalog {
+	recalled := c.Clone()
+	for _, reason := range reasons {
+		var noted rewrite
+		if json.Unmarshal([]byte(strings.TrimPrefix(reason, rewritePrefix)), &noted) != nil {
+			continue
+		}
+		if table := recalled.Tables[noted.Table]; table != nil && table.ID > noted.Former.ID {
+			table.addFormer(noted.Former)
+		}
+	}
+	return recalled
 }
 
 // HasMoved reports whether a rewrite has taken a table's rows from the small tables' range to those of devices, or the other way.
