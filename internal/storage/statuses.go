@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"strings"
@@ -15,7 +16,7 @@ import (
 // A value must not be saved beside a status that came with another. A replica need not hold the history to tell, so it leaves alone
 // each device where that could happen, and the writer checks. Which columns are in memory decides only how fast this is found.
 
-// holdBesideStatuses holds the devices with a reading that would be added, and that is not newer than its sensor's statuses.
+// holdBesideStatuses holds the devices with a value that would be added, and that is not newer than its sensor's statuses, or the other way round.
 func (a *appender) holdBesideStatuses() error {
 	e := &a.envelope
 	if len(e.Append) == 0 || !slices.ContainsFunc(e.Statuses, a.mayHaveStatuses) {
@@ -24,27 +25,33 @@ func (a *appender) holdBesideStatuses() error {
 	defer a.leaveGroup()
 	var name []byte
 	for a.runs.Reset(e.Append); a.runs.Next(); {
-		named := a.runs.Sensors[a.runs.Sensor]
-		at := slices.IndexFunc(e.Statuses, func(t command.StatusTable) bool { return t.Values == named.Table })
-		if at < 0 {
-			continue
-		}
 		if _, found := a.enter(a.runs.Device); !found {
 			continue
 		}
-		name = append(append(name[:0], named.Name...), quality.Suffix...)
-		if isBehind, err := a.isBehindStatuses(e.Statuses[at].Statuses, name); err != nil {
-			return err
-		} else if isBehind {
-			a.hold(keys.Key(a.runs.Device))
+		named := a.runs.Sensors[a.runs.Sensor]
+		owner, isStatus := bytes.CutSuffix(named.Name, []byte(quality.Suffix))
+		for _, pair := range e.Statuses {
+			var err error
+			if pair.Values == named.Table {
+				name = append(append(name[:0], named.Name...), quality.Suffix...)
+				err = a.holdIfBehind(pair.Statuses, name)
+			}
+			if pair.Statuses == named.Table && isStatus && err == nil {
+				err = a.holdIfBehind(pair.Values, owner)
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return a.runs.Err()
 }
 
-// mayHaveStatuses spares a Write its look-ups where none of its groups has a sensor of statuses, as most have not.
+// mayHaveStatuses spares a Write its look-ups where neither it nor any of its groups has a sensor of statuses, as most have not.
 func (a *appender) mayHaveStatuses(table command.StatusTable) bool {
-	if !slices.Contains(a.r.tables, table.Statuses) {
+	if a.envelope.HoldsText(table.Statuses) && a.bringsStatuses() {
+		return true
+	} else if !slices.Contains(a.r.tables, table.Statuses) {
 		return false
 	}
 	a.runs.Reset(a.envelope.Append)
@@ -56,22 +63,34 @@ func (a *appender) mayHaveStatuses(table command.StatusTable) bool {
 	})
 }
 
-// isBehindStatuses takes the sensor that keeps the statuses of the current run.
-func (a *appender) isBehindStatuses(table catalog.TableID, statuses []byte) (bool, error) {
+func (a *appender) bringsStatuses() bool {
+	for a.runs.Reset(a.envelope.Append); a.runs.Next(); {
+		if bytes.HasSuffix(a.runs.Sensors[a.runs.Sensor].Name, []byte(quality.Suffix)) {
+			return true
+		}
+	}
+	return false
+}
+
+// holdIfBehind takes the sensor that keeps the statuses of the current run, or its values.
+func (a *appender) holdIfBehind(table catalog.TableID, partner []byte) error {
 	times, named := a.runs.Times, a.runs.Sensors[a.runs.Sensor]
-	column, _ := a.group.FindColumn(table, statuses)
+	column, _ := a.group.FindColumn(table, partner)
 	if idle := a.group.Current().IdleThrough; column == nil && idle != nil && times[0] <= *idle {
-		column, _ = a.findColumn(table, statuses)
+		column, _ = a.findColumn(table, partner)
 	}
 	if column == nil || column.Newest(a.group.Current().Slots[a.device]) < times[0] {
-		return false, nil
+		return nil
 	}
-	lastStatus, err := a.newestLeftOf(table, statuses)
+	partners, err := a.newestLeftOf(table, partner)
 	if err != nil {
-		return false, err
+		return err
 	}
-	lastValue, err := a.newestLeftOf(named.Table, named.Name)
-	return slices.ContainsFunc(times, func(time int64) bool { return time > lastValue && time <= lastStatus }), err
+	own, err := a.newestLeftOf(named.Table, named.Name)
+	if err == nil && slices.ContainsFunc(times, func(time int64) bool { return time > own && time <= partners }) {
+		a.hold(keys.Key(a.runs.Device))
+	}
+	return err
 }
 
 // newestLeftOf is newestLeft for any sensor of the current device.

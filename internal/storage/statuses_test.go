@@ -44,3 +44,20 @@ func TestAValueThatIsNotNewerThanItsStatusesIsHeldWhereverThoseAre(t *testing.T)
 		}
 	}
 }
+
+func TestAStatusThatIsNotNewerThanItsValuesIsHeld(t *testing.T) {
+	const statusTable = readingsTable + 1
+	r, device := newSealedRange(t), keys.Device("p", "l", "d")
+	r.do(command.EncodeWrite(nil, command.Terms{Since: r.stamp}, []backend.Reading{{Device: device, Table: readingsTable, Sensor: "n", Time: epoch}}))
+	for _, each := range []struct {
+		time int64
+		held []int
+	}{{epoch, []int{0}}, {epoch - 1, []int{0}}, {epoch + 1, nil}, {epoch, nil}} {
+		terms := command.Terms{Since: r.stamp, Whole: true, Notes: true, Statuses: []command.StatusTable{{Values: readingsTable, Statuses: statusTable}}}
+		status := backend.Reading{Device: device, Table: statusTable, Sensor: "n.quality", Time: each.time, Detail: &backend.Detail{Text: "Bad", IsText: true}}
+		r.stamp++
+		if got := apply(r.Range, r.stamp, command.EncodeWrite(nil, terms, []backend.Reading{status})); !slices.Equal(got.Held, each.held) {
+			t.Errorf("%+v gave %+v", each, got)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package readings
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -72,8 +73,8 @@ func (s *readingStream) backfill(ctx context.Context, snapshot backend.Snapshot,
 		for i := range rest {
 			begun[rest[i].Device] = true
 		}
-		for device := range round.held {
-			rest = append(rest, readingsIn(sorted, keys.Point(device))...)
+		if rest, rejected, err = s.appendHeld(ctx, snapshot, rest, rejected, sorted, round.held, begun); err != nil {
+			return nil, err
 		}
 		for i := range round.unfit {
 			if !storesLate(snapshot.Catalog, round.unfit[i].Table) {
@@ -91,6 +92,21 @@ func (s *readingStream) backfill(ctx context.Context, snapshot backend.Snapshot,
 		rejected = append(rejected, rejectedReading{r, backend.RejectedLate})
 	}
 	return rejected, nil
+}
+
+// appendHeld adds the held devices' readings to those of the next round. What has held them may have been a status.
+func (s *readingStream) appendHeld(ctx context.Context, snapshot backend.Snapshot, next []backend.Reading, rejected []rejectedReading,
+	sorted []backend.Reading, held, begun map[keys.Key]bool) (_ []backend.Reading, _ []rejectedReading, err error) {
+	var whole []backend.Reading
+	for _, device := range slices.Sorted(maps.Keys(held)) {
+		if own := readingsIn(sorted, keys.Point(device)); begun[device] {
+			next = append(next, own...)
+		} else {
+			whole = append(whole, own...)
+		}
+	}
+	whole, rejected, err = s.withholdStatuses(ctx, snapshot, whole, rejected, nil)
+	return append(next, whole...), rejected, err
 }
 
 // refuseUnfit moves those that a leader had no room for from the next round's readings to the rejected ones.

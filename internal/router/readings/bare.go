@@ -13,9 +13,9 @@ import (
 // A bare value is one with no quality tag. A stored status of its time, as a bad line or a DELETE leaves one, would pass for its own.
 // A live write is spared the read that finds those: from version.V8, a range leaves alone each device where there may be one.
 
-// statusTables returns the command.Terms.Statuses of some readings, beside which others have been rejected.
-func (s *readingStream) statusTables(tables *catalog.Catalog, sorted []backend.Reading, rejected []rejectedReading, hasStatuses bool) (all []command.StatusTable) {
-	if !s.options.WithStatuses || tables.ClusterVersion < version.V8 || hasStatuses && !hasBare(sorted, rejected) {
+// statusTables returns the command.Terms.Statuses of a write.
+func (s *readingStream) statusTables(tables *catalog.Catalog) (all []command.StatusTable) {
+	if !s.options.WithStatuses || tables.ClusterVersion < version.V8 {
 		return nil
 	}
 	for _, id := range s.tables {
@@ -26,20 +26,16 @@ func (s *readingStream) statusTables(tables *catalog.Catalog, sorted []backend.R
 	return all
 }
 
-// hasBare reports whether a request's values and statuses differ in number.
-func hasBare(sorted []backend.Reading, rejected []rejectedReading) bool {
+// arePaired reports whether some readings have as many statuses as values, and none has been rejected beside them.
+// A range that takes each for its sensor's newest then need not compare the two kinds.
+func arePaired(sorted []backend.Reading, rejected []rejectedReading) bool {
 	statuses := 0
 	for i := range sorted {
 		if sorted[i].IsStatus() {
 			statuses++
 		}
 	}
-	for i := range rejected {
-		if rejected[i].IsStatus() {
-			statuses++
-		}
-	}
-	return 2*statuses != len(sorted)+len(rejected)
+	return 2*statuses == len(sorted) && len(rejected) == 0
 }
 
 // withholdBare moves from sorted to rejected the bare values whose times have no value, and a status that their lines do not have as a field.

@@ -75,7 +75,7 @@ func (f *fates) decideTime(rivals []backend.Reading, verdicts []verdict, storesL
 		f.late, f.overwriting = append(f.late, *first), append(f.overwriting, *first)
 	case v == otherValue, v == sameValue:
 		f.kept, saved = f.kept.including(first), false
-	case backfills, overwrites, storesLate && v != barred:
+	case backfills, overwrites, !v.isLate(storesLate):
 		f.late, f.refills = append(f.late, *first), f.refills || v == barred
 	default:
 		f.behind, saved = f.behind.after(first), false

@@ -52,6 +52,11 @@ const (
 const mayBeCopy = "the sensor's reading of that time has lately been deleted, and this post may be a copy that was held up on its way; " +
 	"to put it there, post it with X-Shoal-Deadline, or use SQL or an import"
 
+// isLate reports whether a checked reading with this verdict is rejected as late, unless it is a backfill's or overwrites.
+func (v verdict) isLate(storesLate bool) bool {
+	return v == barred || !storesLate && (v == beforeNewest || v == amongOthers)
+}
+
 // settle sorts the skipped readings, returns the repeats, and appends the others to rejected. A sensor had
 // something as new by the highest stamp, so no ordinary write changes what it holds at their times.
 func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, rejected []rejectedReading) (repeats []backend.Reading, _ []rejectedReading, _ error) {

@@ -185,11 +185,11 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 		if readings, rejected, err = s.withholdBare(ctx, snapshot, readings, rejected); err != nil {
 			return nil, err
 		}
-		if readings, err = s.saveLongDevices(ctx, snapshot, readings); err != nil {
+		if readings, rejected, err = s.saveLongDevices(ctx, snapshot, readings, rejected); err != nil {
 			return nil, err
 		}
 	} else {
-		terms.Statuses = s.statusTables(snapshot.Catalog, readings, rejected, isGuarded)
+		terms.Statuses = s.statusTables(snapshot.Catalog)
 	}
 	all := appends{task: cpu.From(ctx), terms: terms, readings: readings, small: small, returnsRefused: s.options.ReturnsRefused}
 	if rejected, err = s.appendWaves(ctx, snapshot, &all, isGuarded, rejected); err != nil {
@@ -252,7 +252,9 @@ func (s *readingStream) appendWaves(ctx context.Context, snapshot backend.Snapsh
 			wave.readings, rest = asSaved.firstChunks(wave.readings)
 		}
 		if isGuarded {
-			wave.terms.Checked = command.Unchecked
+			if wave.terms.Checked = command.Unchecked; arePaired(wave.readings, rejected) {
+				wave.terms.Statuses = nil
+			}
 		}
 		job := s.job(&wave, snapshot.Stamp)
 		// A window would pass a lease on to the writes that it merges.
@@ -267,7 +269,7 @@ func (s *readingStream) appendWaves(ctx context.Context, snapshot backend.Snapsh
 		if len(wave.held) == 0 {
 			continue
 		}
-		if slices.SortFunc(wave.held, compareForAppend); isGuarded {
+		if slices.SortFunc(wave.held, compareForAppend); isGuarded || wave.terms.Statuses != nil {
 			wave.held, rejected, err = s.withholdStatuses(ctx, snapshot, wave.held, rejected, nil)
 		}
 		if isGuarded && all.terms.Checked == 0 {

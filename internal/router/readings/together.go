@@ -3,10 +3,13 @@ package readings
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"iter"
 	"slices"
 	"strings"
 	"unique"
+
+	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router/deadline"
@@ -118,17 +121,17 @@ func detach(r backend.Reading) backend.Reading {
 }
 
 // saveLongDevices saves the readings of each device that must appear together and are several
-// chunks. It returns the readings that are left to write.
-func (s *readingStream) saveLongDevices(ctx context.Context, snapshot backend.Snapshot, sorted []backend.Reading) ([]backend.Reading, error) {
+// chunks. It returns the readings that are left to write, and appends to rejected those that must wait for memory.
+func (s *readingStream) saveLongDevices(ctx context.Context, snapshot backend.Snapshot, sorted []backend.Reading, rejected []rejectedReading) ([]backend.Reading, []rejectedReading, error) {
 	if s.repeats {
-		return sorted, nil
+		return sorted, rejected, nil
 	}
 	var long [][2]int
 	for start, end := 0, 0; start < len(sorted); start = end {
 		end = start + deviceLength(sorted[start:])
 		if length, _ := asSaved.measure(sorted[start:end]); start+length < end && end-start <= backend.AtomicReadings {
 			if err := new(staging).count(sorted[start:end]); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			long = append(long, [2]int{start, end})
 		}
@@ -138,14 +141,26 @@ func (s *readingStream) saveLongDevices(ctx context.Context, snapshot backend.Sn
 		outcome, err := s.together(ctx, func(st *staging) error {
 			return s.stage(ctx, st, snapshot.Stamp, terms, sorted[device[0]:device[1]])
 		})
-		if err != nil {
-			return nil, err
+		switch {
+		case lacksMemory(err):
+			for _, r := range sorted[device[0]:device[1]] {
+				s.options.Deferred.Add(&r)
+				rejected = append(rejected, rejectedReading{r, backend.RejectedNoRoom})
+			}
+		case err != nil:
+			return nil, nil, err
+		case outcome != command.Done:
+			continue
 		}
-		if outcome == command.Done {
-			sorted = slices.Concat(sorted[:device[0]], sorted[device[1]:])
-		}
+		sorted = slices.Concat(sorted[:device[0]], sorted[device[1]:])
 	}
-	return sorted, nil
+	return sorted, rejected, nil
+}
+
+// lacksMemory reports whether a leader has refused a chunk for that reason. It says no more, and other devices need not wait for that one.
+func lacksMemory(err error) bool {
+	refusal, _ := errors.AsType[*sqlstate.Error](err)
+	return refusal != nil && refusal.Code == pgerrcode.OutOfMemory
 }
 
 // together reveals what a function stages. It returns how the Reveal ended.

@@ -2,15 +2,11 @@ package readings
 
 import (
 	"context"
-	"errors"
 	"slices"
-
-	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/sqlstate"
 )
 
 // longDevice is a round's readings of one device, which must appear together and are too much for one command.
@@ -46,8 +42,7 @@ func (s *readingStream) backfillTogether(ctx context.Context, b *backfills, long
 		}
 		return s.stageBackfill(ctx, st, b.terms, long.late, long.ahead)
 	})
-	if refusal, _ := errors.AsType[*sqlstate.Error](err); refusal != nil && refusal.Code == pgerrcode.OutOfMemory && !s.backfills {
-		// A chunk that cannot be staged says no more than that. Other devices need not wait for it.
+	if lacksMemory(err) && !s.backfills {
 		b.unfit, outcome, err = slices.Concat(b.unfit, long.late, long.ahead), command.Held, nil
 	}
 	if outcome == command.Held {

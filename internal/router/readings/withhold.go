@@ -19,6 +19,9 @@ import (
 
 const besideOtherStatus = "the sensor has a status at the same time that did not come with this value; to replace that, first delete it from the table of text"
 
+// A value that was saved would lack its status for good, if that is late.
+const statusIsLate = "the sensor already has a newer status, so this one cannot be saved beside the value; send lines in order, or have the table store late readings"
+
 func (s *readingStream) isStatus(r *backend.Reading) bool {
 	return s.options.OnlyStatuses || s.options.WithStatuses && r.IsStatus()
 }
@@ -80,6 +83,8 @@ type suspect struct {
 	places [][]backend.Reading
 	// differs says that its time has another status, which is stored or is an earlier line's.
 	differs bool
+	// isLate and isOwnLate say that it, and its line's value, will be rejected as late.
+	isLate, isOwnLate bool
 }
 
 // withholdStatuses moves such statuses from sorted to rejected, and with them the values that would pass for repeats. Unless lines is nil, it looks only at those.
@@ -103,13 +108,9 @@ func (s *readingStream) withholdStatuses(ctx context.Context, snapshot backend.S
 	}
 	sortForAppend(asked)
 	s.checked = max(s.checked, snapshot.Stamp)
-	verdicts, err := s.compare(ctx, command.Terms{}, asked)
+	verdicts, err := s.compare(ctx, command.Terms{Checked: max(s.checked, s.highest)}, asked)
 	for i, v := range verdicts {
-		if each := &suspects[asked[i].Line]; v != vacant && asked[i].Sensor == each.status.Sensor {
-			each.hasStatus, each.differs = true, v == otherValue
-		} else if v != vacant {
-			each.hasValue, each.isValueStored, each.isRepeat = true, true, v == sameValue
-		}
+		suspects[asked[i].Line].note(&asked[i], v, !s.backfills && v.isLate(storesLate(snapshot.Catalog, asked[i].Table)))
 	}
 	for _, each := range suspects {
 		if each.hasValue && !each.hasStatus {
@@ -125,7 +126,18 @@ func (s *readingStream) withholdStatuses(ctx context.Context, snapshot backend.S
 	return sorted, append(rejected, withheld...), err
 }
 
-// rejectMisfits marks the values that would be the first of their time, and would stand beside a status other than their line's.
+// note takes the verdict on one of its questions.
+func (each *suspect) note(asked *backend.Reading, v verdict, isLate bool) {
+	isStored := v == sameValue || v == otherValue
+	if asked.Sensor == each.status.Sensor {
+		each.isLate, each.hasStatus = isLate, isStored
+		each.differs = v == otherValue || each.differs && !isStored
+	} else if each.isOwnLate = isLate; isStored {
+		each.hasValue, each.isValueStored, each.isRepeat = true, true, v == sameValue
+	}
+}
+
+// rejectMisfits marks the values that would be the first of their time, and would not stand beside their line's status.
 func (each *suspect) rejectMisfits(sorted []backend.Reading) {
 	statuses := atMoment(sorted, *each.status)
 	if ofLine(statuses, each.status.Line) != each.status {
@@ -134,6 +146,8 @@ func (each *suspect) rejectMisfits(sorted []backend.Reading) {
 	}
 	if each.own != nil && each.differs {
 		backend.Reject(each.own, backend.RejectedConflict, besideOtherStatus)
+	} else if each.own != nil && each.isLate && !each.isOwnLate {
+		backend.Reject(each.own, backend.RejectedLate, statusIsLate)
 	}
 	for _, sent := range each.places {
 		for i := 0; i < len(sent) && (each.own == nil || each.differs); i++ {

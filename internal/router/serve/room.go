@@ -84,6 +84,8 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 		switch left, err := withoutNewSensors(kind, encoded, data); {
 		case err == nil:
 			return left, nil
+		case errors.Is(err, errStatusLacksRoom):
+			return whole, memory.ErrFull(uint64(noMemory))
 		case errors.Is(err, command.ErrIndivisible) && kind == command.Write && srv.config.Catalog().ClusterVersion >= version.V8:
 			// Nothing is logged, and its sender plans it again without these.
 			unfit, _ := command.Failing(encoded, fitsWithStatus(encoded, data)) // Filter has decoded it.
@@ -152,11 +154,22 @@ func (srv *Server) shortagesFor(r *topology.Range, encoded []byte) (noMemory top
 	return noMemory, noDisk
 }
 
+// errStatusLacksRoom refuses a whole staged request, whose other chunks may have the values.
+var errStatusLacksRoom = errors.New("a status has no room")
+
 // withoutNewSensors takes out only the readings that need room, as a sender would repeat a refused request for ever.
 func withoutNewSensors(kind command.Kind, encoded []byte, data knower) (left screened, err error) {
 	switch kind {
 	case command.Stage:
-		left.command, err = command.FilterStage(encoded, data.Fits)
+		var lacksStatus bool
+		left.command, err = command.FilterStage(encoded, func(o command.Offer) bool {
+			fits := data.Fits(o)
+			lacksStatus = lacksStatus || !fits && strings.HasSuffix(o.Sensor, quality.Suffix)
+			return fits
+		})
+		if err == nil && lacksStatus {
+			err = errStatusLacksRoom
+		}
 	case command.Reject:
 		// Rejected readings are rows, and take lasting memory only for their device.
 		left.command, left.removed, err = command.Filter(encoded, func(o command.Offer) bool {

@@ -19,6 +19,7 @@ func TestSuccessMeansKept(t *testing.T) {
 	cluster := nodetest.Start(t, 3)
 	reader := cluster.Connect(1)
 	queryText(t, reader, "ALTER SYSTEM SET shoal.retention = '30 days'")
+	queryText(t, reader, "ALTER TABLE readings SET (good_statuses = 'A, B, C')")
 	now := time.Now().Truncate(time.Second).UnixNano()
 	for _, step := range []struct {
 		device, body string

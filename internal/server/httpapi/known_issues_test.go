@@ -75,11 +75,6 @@ func TestADeviceOfOPCDAThatIsBrokenFromItsFirstPostSavesNoValue(t *testing.T) {
 	expectToFail(t, isSaved, "its 0 is taken for OPC UA's")
 }
 
-func TestAPostedValueWithAStatusThatNoRuleKnowsIsSetAside(t *testing.T) {
-	isSaved := savesSeven(t, []string{"@,quality=Good n=80 1", "@,quality=Ungültig n=7 2"})
-	expectToFail(t, isSaved, "it is saved")
-}
-
 func TestAnInsertSavesNoValueBesideAnotherLinesStatus(t *testing.T) {
 	const insert = "INSERT INTO readings VALUES ('p', 'l', 'd', 'n', to_timestamp(1), 7) ON CONFLICT DO NOTHING"
 	isSaved := savesSeven(t, []string{"@,quality=Bad n=-1 1", insert})
@@ -89,11 +84,6 @@ func TestAnInsertSavesNoValueBesideAnotherLinesStatus(t *testing.T) {
 func TestAValueIsNotSavedBesideAnotherLinesStatusBeforeFinalizing(t *testing.T) {
 	isSaved := savesSeven(t, []string{"@,quality=Bad n=-1 1", "@ n=7 1"}, nodetest.Unfinalized)
 	expectToFail(t, isSaved, "it shows as Bad")
-}
-
-func TestAValueThatIsOlderThanABadLineIsNotSavedWithoutItsStatus(t *testing.T) {
-	isSaved := savesSeven(t, []string{"@,quality=Bad n=-1 5", "@,quality=Uncertain n=7 1"})
-	expectToFail(t, isSaved, "only its status is late")
 }
 
 func TestHistoryCanBeLoadedAgainOnceTheRetentionIsReset(t *testing.T) {

@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
@@ -49,8 +50,8 @@ func TestAZeroIsInDoubtUnlessItsDeviceShowsItToBeGood(t *testing.T) {
 		{"dead", "@,quality=192 a=80 2", 204, "a 80 192; a 0 doubtful status"},
 		{"ua", "@,quality=0 a=0,b=2 1", 204, "a 0 0; b 2 0"},
 		{"ua", "@,quality=0 c=0 2", 204, "a 0 0; b 2 0; c 0 0"},
-		{"panel", "@,quality=1 a=180 1", 204, "a 180 1"},
-		{"panel", "@,quality=0 a=0 2", 400, "a 180 1; a 0 doubtful status"},
+		{"panel", "@,quality=1 a=180 1", 400, "a 180 doubtful status"},
+		{"panel", "@,quality=0 a=0 2", 400, "a 180 doubtful status; a 0 doubtful status"},
 	}...)
 }
 
@@ -58,6 +59,7 @@ func TestAClusterThatIsNotFinalizedJudgesAZeroByItsOwnSensorAndItsPost(t *testin
 	postSteps(t, nodetest.Start(t, 1, nodetest.Unfinalized), []statusStep{
 		{"d", "@,quality=192 a=3 1\n@,quality=0 b=-9 1", 400, "a 3 192; b -9 doubtful status"},
 		{"d", "@,quality=0 a=-8 2", 204, "a 3 192; b -9 doubtful status; a -8 bad"},
+		{"unknown", "@,quality=Gültig a=1 1", 204, "a 1 Gültig"},
 	}...)
 }
 
@@ -85,6 +87,65 @@ func TestAValueIsNotSavedBesideAnotherLinesStatus(t *testing.T) {
 				{"before", "@ n=7 1", 204, "n 7; n -1 bad"},
 			}...)
 		})
+	}
+}
+
+func TestAPostedValueWithAStatusThatNoRuleKnowsIsSetAside(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 1)
+	admin := cluster.Connect(0)
+	postSteps(t, cluster, []statusStep{
+		{"tag", "@,quality=Good n=80 1\n@,quality=Ungültig n=7 2", 400, "n 80 Good; n 7 doubtful status"},
+		{"field", `@,sensor=n value=7,quality="Substituted" 1`, 400, "n 7 doubtful status"},
+		{"both", "@,quality=Bad,Quality=X n=7 1", 400, "n 7 bad"},
+		{"blank", `@,sensor=n value=7,quality="" 1`, 204, "n 7 "},
+		{"telegraf", `@,sensor=n value=7,quality="The operation succeeded. StatusGood (0x0)" 1`, 204, "n 7 The operation succeeded. StatusGood (0x0)"},
+		{"mended", "@,quality=Gültig n=7 1", 400, "n 7 doubtful status"},
+	}...)
+	queryText(t, admin, "ALTER TABLE readings SET (good_statuses = 'gültig, 1', quality_codes = 'da')")
+	postSteps(t, cluster, []statusStep{
+		{"mended", "@,quality=Gültig n=7 1", 204, "n 7 Gültig; n 7 doubtful status"},
+		{"listed", "@,quality=1 n=1 1\n@,quality=0 n=2 2\n@,quality=192 n=3 3\n@,quality=Ungültig n=4 4", 400, "n 1 1; n 3 192; n 2 bad; n 4 doubtful status"},
+	}...)
+	queryText(t, admin, "ALTER TABLE readings SET (good_statuses = '*')")
+	postSteps(t, cluster, statusStep{"grades", "@,quality=B n=1 1\n@,quality=Bad n=2 2", 204, "n 1 B; n 2 bad"})
+}
+
+func TestAValueThatIsOlderThanABadLineIsNotSavedWithoutItsStatus(t *testing.T) {
+	for options, want := range map[string]string{
+		"RESET (late_readings)":         "m 1 Good; n 8 Good; n 7 late; n -1 bad",
+		"SET (reorder_window = '5ms')":  "m 1 Good; n 8 Good; n 7 late; n -1 bad",
+		"SET (late_readings = 'store')": "m 1 Good; n 7 Uncertain; n 8 Good; n -1 bad",
+	} {
+		t.Run(options, func(t *testing.T) {
+			t.Parallel()
+			cluster, status := nodetest.Start(t, 1), map[bool]int{true: 400, false: 204}[strings.Contains(want, "late")]
+			queryText(t, cluster.Connect(0), "ALTER TABLE readings "+options)
+			postSteps(t, cluster, statusStep{"d", "@,quality=Bad n=-1 5", 204, "n -1 bad"},
+				statusStep{"d", "@,quality=Uncertain n=7 1\n@,quality=Good m=1 1\n@,quality=Good n=8 6", status, want})
+		})
+	}
+}
+
+// Whichever of two posts comes first, the other finds it, though it may have looked before that was saved.
+func TestPostsThatOverlapPartNoValueFromItsStatus(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 1)
+	const devices = 60
+	var posting sync.WaitGroup
+	for device := range devices {
+		other := []string{" n=7 2", ",quality=Good n=8 1", ",quality=Good n=8 2"}[device%3]
+		for _, rest := range []string{",quality=Bad n=-1 2", other} {
+			posting.Go(func() {
+				send(t, "POST", cluster.HTTPURL(0)+"/write?precision=s", fmt.Sprint(tags, device, rest), "Authorization", "Token "+cluster.Keys.Admin.Token)
+			})
+		}
+	}
+	posting.Wait()
+	const parted = `SELECT r.device FROM readings r LEFT JOIN text_readings q ON (q.device, q.ts) = (r.device, r.ts)
+		WHERE coalesce(q.value, '') <> CASE r.value WHEN 8 THEN 'Good' ELSE '' END`
+	if got := queryText(t, cluster.Connect(0), parted); got != "" {
+		t.Errorf("the values of %s have another status than their own", got)
 	}
 }
 

@@ -112,8 +112,9 @@ type Decoder struct {
 	mapped      [otherTag][]byte
 	// statuses are its quality tags.
 	statuses []*backend.Detail
-	// intoText says that its table holds text, and markedBad that its quality is bad.
-	intoText, markedBad bool
+	// intoText says that its table holds text, and meaning is the worst of its statuses'.
+	intoText bool
+	meaning  meaning
 	// unkept says why one of its fields is left out, and forbidden why its plant may not be written.
 	unkept, forbidden error
 	// numbers lists its values that are no strings, and numbersMatter says that one of those has decided more
@@ -370,7 +371,7 @@ func (d *Decoder) decodeTags() error {
 // readTags finds the line's device, and the parts of its sensors' names.
 func (d *Decoder) readTags() error {
 	var named [otherTag][]byte
-	d.otherTags, d.statuses, d.markedBad, d.unkept, d.forbidden = d.otherTags[:0], d.statuses[:0], false, nil, nil
+	d.otherTags, d.statuses, d.meaning, d.unkept, d.forbidden = d.otherTags[:0], d.statuses[:0], sound, nil, nil
 	for i := range d.tags {
 		switch t := &d.tags[i]; {
 		case t.role == otherTag:
@@ -424,7 +425,7 @@ func (d *Decoder) sortOtherTags() error {
 			return string(t.key) == "host" || t.role != otherTag
 		}
 		judged := d.judge(t.value)
-		d.statuses, d.markedBad = append(d.statuses, judged.detail), d.markedBad || judged.bad
+		d.statuses, d.meaning = append(d.statuses, judged.detail), max(d.meaning, judged.meaning)
 		return true
 	})
 	if len(d.statuses) > maxStatuses {

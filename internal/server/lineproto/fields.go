@@ -55,7 +55,7 @@ func (d *Decoder) decodeFields() error {
 				value, d.numbersMatter = trimIntegerMark(value), true
 			}
 			judged := d.judge(value)
-			if own, d.markedBad = len(d.batch.Readings), judged.bad || d.markedBad; judged.detail.Classic != backend.NotClassic {
+			if own, d.meaning = len(d.batch.Readings), max(judged.meaning, d.meaning); judged.detail.Classic != backend.NotClassic {
 				reading.Detail = &backend.Detail{Text: judged.detail.Text, IsText: true, Classic: judged.detail.Classic}
 			}
 		}
@@ -74,7 +74,7 @@ func (d *Decoder) decodeFields() error {
 		}
 		d.batch.Readings = append(d.batch.Readings, reading)
 	}
-	if d.markedBad || len(d.statuses) > 0 {
+	if d.meaning != sound || len(d.statuses) > 0 {
 		d.applyQuality(first, own)
 	}
 	return nil

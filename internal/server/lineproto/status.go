@@ -7,20 +7,38 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/quality"
+	"shoal/internal/values/version"
 )
 
 // maxJudged bounds the statuses whose meaning a Decoder remembers. A plant has only a few.
 const maxJudged = 64
 
+// meaning is what a status says of its readings. The worst comes last.
+type meaning uint8
+
+const (
+	sound meaning = iota
+	unknown
+	bad
+)
+
+const unknownStatus = "no rule knows its quality; send Good, Uncertain or Bad, or list the sender's good statuses with ALTER TABLE ... SET (good_statuses = 'a, b'), or '*' for all"
+
 // status is a quality that has been judged.
 type status struct {
-	detail *backend.Detail
-	bad    bool
+	detail  *backend.Detail
+	meaning meaning
+}
+
+// statusRules is what a table says of its statuses.
+type statusRules struct {
+	codes quality.Codes
+	good  quality.GoodList
 }
 
 type statusKey struct {
-	codes quality.Codes
-	text  string
+	statusRules
+	text string
 }
 
 func isQuality(key []byte) bool {
@@ -28,25 +46,43 @@ func isQuality(key []byte) bool {
 }
 
 func (d *Decoder) judge(text []byte) status {
-	codes := d.table.QualityCodes
-	judged, known := d.judged[statusKey{codes, string(text)}]
+	rules := statusRules{d.table.QualityCodes, d.table.GoodStatuses}
+	if d.rules.Tables.ClusterVersion < version.V8 {
+		// No table can list its own yet.
+		rules.good = quality.AnyUnknown
+	}
+	judged, known := d.judged[statusKey{rules, string(text)}]
 	if !known {
 		if d.judged == nil || len(d.judged) == maxJudged {
 			d.judged = map[statusKey]status{}
 		}
-		kept := Storable(text, maxTokenBytes)
-		judged = status{&backend.Detail{Text: kept, IsText: true, Status: true}, codes.IsBad(kept)}
-		if codes == quality.Unstated && quality.IsClassicGood(kept) {
-			judged.detail.Classic = backend.ClassicGood
-		} else if codes == quality.Unstated && quality.IsClassicBad(kept) {
-			judged.detail.Classic = backend.ClassicBad
-		}
-		d.judged[statusKey{codes, kept}] = judged
+		judged = rules.judge(Storable(text, maxTokenBytes))
+		d.judged[statusKey{rules, judged.detail.Text}] = judged
 	}
 	return judged
 }
 
-// applyQuality marks the readings of a bad line, which start at first, and keeps the line's quality tag beside each.
+// judge takes a status for good only if it is understood or listed.
+func (r statusRules) judge(text string) status {
+	judged := status{detail: &backend.Detail{Text: text, IsText: true, Status: true}}
+	switch {
+	case r.good.Has(text):
+		return judged
+	case r.codes.IsBad(text):
+		judged.meaning = bad
+	case r.good != quality.AnyUnknown && !r.codes.Understands(text):
+		judged.meaning = unknown
+		return judged
+	}
+	if r.codes == quality.Unstated && quality.IsClassicGood(text) {
+		judged.detail.Classic = backend.ClassicGood
+	} else if r.codes == quality.Unstated && quality.IsClassicBad(text) {
+		judged.detail.Classic = backend.ClassicBad
+	}
+	return judged
+}
+
+// applyQuality marks the readings of a line that is not sound, which start at first, and keeps the line's quality tag beside each.
 // A field that is itself the quality is at own. It stays, to say what was wrong.
 func (d *Decoder) applyQuality(first, own int) {
 	table := d.table.Text
@@ -57,8 +93,10 @@ func (d *Decoder) applyQuality(first, own int) {
 		if i == own && end-first > 1 {
 			continue
 		}
-		if d.markedBad && i != own {
+		if d.meaning == bad && i != own {
 			backend.Reject(&d.batch.Readings[i], backend.RejectedBad, "")
+		} else if d.meaning == unknown && i != own {
+			backend.Reject(&d.batch.Readings[i], backend.RejectedDoubtfulStatus, unknownStatus)
 		}
 		reading := d.batch.Readings[i]
 		for _, detail := range d.statuses {

@@ -14,7 +14,7 @@ const MaxMissingTables = 16
 func (d *Decoder) standIn(name string) {
 	d.missing, d.table, d.intoText = catalog.Table{Name: name}, &d.missing, false
 	if keeper := d.rules.StraysInto; keeper != nil {
-		d.missing.ID, d.missing.Text, d.missing.QualityCodes = keeper.ID, keeper.Text, keeper.QualityCodes
+		d.missing.ID, d.missing.Text, d.missing.QualityCodes, d.missing.GoodStatuses = keeper.ID, keeper.Text, keeper.QualityCodes, keeper.GoodStatuses
 	}
 }
 

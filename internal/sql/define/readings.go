@@ -14,6 +14,7 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/quality"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/version"
 )
 
 // The storage parameters.
@@ -25,6 +26,7 @@ const (
 	reorderOption    = "reorder_window"
 	archiveOption    = "archive_after"
 	qualityOption    = "quality_codes"
+	goodOption       = "good_statuses"
 )
 
 // createCompanions creates the tables for the readings that a series table turns away, and
@@ -104,7 +106,7 @@ func (e *editor) setOption(table *catalog.Table, option *pg.DefElem, reset bool)
 		return e.setByPlant(table, option, reset)
 	case option.Defname == appendOnlyOption:
 		return sqlstate.NotSupported("changing %s", appendOnlyOption)
-	case !slices.Contains([]string{retentionOption, backfillOption, qualityOption, lateOption, archiveOption, reorderOption}, option.Defname) || option.Defnamespace != "":
+	case !slices.Contains([]string{retentionOption, backfillOption, qualityOption, goodOption, lateOption, archiveOption, reorderOption}, option.Defname) || option.Defnamespace != "":
 		return sqlstate.NotSupported("the storage parameter %s", option.Defname)
 	case !e.holdsReadings(table) || option.Defname != retentionOption && table.Kind != catalog.SeriesTable:
 		return sqlstate.Errorf(pgerrcode.WrongObjectType, "only a table of readings can have %s, and %q holds rows", option.Defname, table.Name)
@@ -128,6 +130,8 @@ func (e *editor) setOption(table *catalog.Table, option *pg.DefElem, reset bool)
 		}
 		e.eachSeries(table, func(member *catalog.Table) { member.QualityCodes = codes })
 		return nil
+	case option.Defname == goodOption:
+		return e.setGoodStatuses(table, option, reset)
 	case option.Defname == archiveOption:
 		var age time.Duration
 		if !reset {
@@ -153,6 +157,20 @@ func (e *editor) setOption(table *catalog.Table, option *pg.DefElem, reset bool)
 		}
 	}
 	e.catalog.SetPeriod(table, period, e.Now())
+	return nil
+}
+
+func (e *editor) setGoodStatuses(table *catalog.Table, option *pg.DefElem, reset bool) error {
+	var list quality.GoodList
+	if !reset {
+		const mostBytes = 1024
+		if list = quality.GoodList(strings.TrimSpace(parse.Word(option.Arg))); list == "" || len(list) > mostBytes {
+			return sqlstate.Errorf(pgerrcode.InvalidParameterValue, "%s must be '*', or a text of up to %d bytes that has statuses with commas between them", goodOption, mostBytes)
+		} else if err := e.catalog.CheckVersion(version.V8, goodOption); err != nil {
+			return err
+		}
+	}
+	e.eachSeries(table, func(member *catalog.Table) { member.GoodStatuses = list })
 	return nil
 }
 

@@ -192,6 +192,11 @@ func listOptions(c *catalog.Catalog, table *catalog.Table, add func(kind, name, 
 	} else if table.HoldsText() && owner.QualityCodes != quality.Unstated {
 		add("setting", table.Name+".quality_codes", alter+" RESET (quality_codes)")
 	}
+	if table.GoodStatuses != "" {
+		set("good_statuses", literal(string(table.GoodStatuses)))
+	} else if table.HoldsText() && owner.GoodStatuses != "" {
+		add("setting", table.Name+".good_statuses", alter+" RESET (good_statuses)")
+	}
 	if table.ByPlant {
 		set("by_plant", "true")
 	}

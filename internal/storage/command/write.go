@@ -42,7 +42,7 @@ type Terms struct {
 	// Fixed lets the readings take the form that is quickest to apply, which needs version.V7.
 	Fixed bool
 	Guard Guard
-	// Statuses has a Write with Notes hold a device if a reading that it would add is not newer than its sensor's statuses.
+	// Statuses has a Write with Notes hold a device if a reading that it would add is not newer than its sensor's statuses, or a status than its values.
 	// It needs version.V8, and no Deletes.
 	Statuses []StatusTable
 }

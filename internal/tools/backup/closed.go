@@ -65,7 +65,7 @@ func (s *schemaMaker) tableOfRule(d client.Definition) string {
 
 // mustWait is false for the options that say how a closed table reads what is sent to it, on which no load depends.
 func (s *schemaMaker) mustWait(d client.Definition) bool {
-	for _, option := range []string{".quality_codes", ".late_readings", ".reorder_window"} {
+	for _, option := range []string{".quality_codes", ".good_statuses", ".late_readings", ".reorder_window"} {
 		if table, isOne := strings.CutSuffix(d.Name, option); isOne && d.Kind == client.Setting && s.closed[table] != 0 {
 			return false
 		}

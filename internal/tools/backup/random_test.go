@@ -170,7 +170,7 @@ func (m *schemaMaker) changeReadings() {
 		m.try("DELETE FROM %s WHERE device = 'd1'", member)
 	case 1:
 		m.try("ALTER TABLE %s %s", member, pick(m, "SET (retention = '50 years')", "SET (retention = '1 day')", "RESET (retention)", "SET (backfill = on)", "RESET (backfill)",
-			"SET (quality_codes = da)", "SET (quality_codes = ua)", "RESET (quality_codes)", "SET (reorder_window = '2ms')", "RESET (reorder_window)",
+			"SET (quality_codes = da)", "SET (quality_codes = ua)", "SET (good_statuses = 'A, it''s')", "RESET (quality_codes)", "SET (reorder_window = '2ms')", "RESET (reorder_window)",
 			"SET (late_readings = 'store')", "SET (late_readings = 'store')", "RESET (late_readings)"))
 	case 2:
 		m.try("ALTER TABLE readings SET (late_readings = 'store')")

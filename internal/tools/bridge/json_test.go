@@ -120,7 +120,7 @@ func TestATimeThatAgreesWithTheArrivalPutsNothingInDoubt(t *testing.T) {
 func TestValuesThatAKeyTellsApartAreNotOneSensor(t *testing.T) {
 	expectDecoded(t, Keys{}, "p/l/d", [][]string{
 		{`[{"TagName": "a", "Value": 1, "ts": @}, {"metric": "b", "reading": 2, "ts": @}]`, "a=1; b=2"},
-		{`{"vals": [{"id": "101", "val": 4, "qc": 3, "ts": "@"}, {"id": "102", "val": 0, "qc": 0, "ts": "@"}]}`, "101=4; 101.quality='3'; 102=0 bad!; 102.quality='0 (Bad)'"},
+		{`{"vals": [{"id": "101", "val": 4, "qc": 3, "ts": "@"}, {"id": "102", "val": 0, "qc": 0, "ts": "@"}]}`, "101=4; 101.quality='3 (Good)'; 102=0 bad!; 102.quality='0 (Bad)'"},
 		{`{"id": "a", "value": 1, "ts": @}`, `{"id": "b", "value": 2, "ts": @1}`, "id='a'; value=1; id,id=b='b' +1 name!; value,id=b=2 +1 name!"},
 		{`[{"Stelle": 1, "value": 1, "ts": @}, {"Stelle": 2, "value": 2, "ts": @1}]`, "Stelle=1; value=1; Stelle,Stelle=2=2 +1 name!; value,Stelle=2=2 +1 name!"},
 		{`{"moteid": 1, "data": {"a": 4}, "ts": @}`, `{"moteid": 2, "data": {"a": 85}, "ts": @1}`, "a=4; moteid=1; a,moteid=2=85 +1 name!; moteid=2 +1"},

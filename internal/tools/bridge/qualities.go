@@ -188,11 +188,20 @@ func (m *member) truthOrText() string {
 	return m.value.String()
 }
 
+// statusOf labels Siemens' codes, which mean other things elsewhere.
 func (o *object) statusOf(m *member) string {
-	if status := m.truthOrText(); status != "0" || !o.isSiemens(m) {
+	switch status := m.truthOrText(); {
+	case !o.isSiemens(m):
+		return status
+	case status == "0":
+		return quality.AsBad(status)
+	case status == "1":
+		return status + " (Uncertain)"
+	case status == "2", status == "3":
+		return status + " (Good)"
+	default:
 		return status
 	}
-	return quality.AsBad("0")
 }
 
 // watchStatus lets a reading whose key may be a status say that others are bad, if it surely does. If it only may, they are in doubt.

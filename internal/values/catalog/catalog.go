@@ -132,9 +132,11 @@ type Table struct {
 	ByPlant bool `json:",omitempty"`
 	// QualityCodes says how the numeric statuses that are sent to a series table are read.
 	QualityCodes quality.Codes `json:",omitempty"`
-	Readers      Readers       `json:",omitempty"`
-	Feed         Feed          `json:",omitzero"`
-	Rules        Rules         `json:",omitzero"`
+	// GoodStatuses has the senders' own words for a sound reading. It needs cluster version 8.
+	GoodStatuses quality.GoodList `json:",omitempty"`
+	Readers      Readers          `json:",omitempty"`
+	Feed         Feed             `json:",omitzero"`
+	Rules        Rules            `json:",omitzero"`
 	// Formers has the newest, oldest first. It needs cluster version 8, and is replaced, not changed.
 	Formers []Former `json:",omitempty"`
 	// Owed has the statements of the rules that its restore is yet to make. It needs cluster version 8, and is replaced, not changed.

@@ -51,8 +51,11 @@ func (c *Catalog) LearnsBucket(name string, now int64) bool {
 }
 
 // CheckV7 refuses what cannot be stored below cluster version 7.
-func (c *Catalog) CheckV7(what string) error {
-	if c.ClusterVersion >= version.V7 {
+func (c *Catalog) CheckV7(what string) error { return c.CheckVersion(version.V7, what) }
+
+// CheckVersion is CheckV7 for any.
+func (c *Catalog) CheckVersion(least version.Cluster, what string) error {
+	if c.ClusterVersion >= least {
 		return nil
 	}
 	return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "%s works only after shoal upgrade finalize", what)

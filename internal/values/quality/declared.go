@@ -13,11 +13,7 @@ func (d Declared) IsEmpty() bool { return len(d.Good)+len(d.Bad) == 0 }
 
 // Judge reports whether a status is bad, if the lists settle that. A lone list settles every status that is not said in words.
 func (d Declared) Judge(status string) (isBad, isSettled bool) {
-	isSame := func(listed string) bool {
-		code, isCode := ParseCode(status)
-		listedCode, isListedCode := ParseCode(listed)
-		return strings.EqualFold(status, listed) || isCode && isListedCode && code == listedCode
-	}
+	isSame := func(listed string) bool { return areSame(status, listed) }
 	switch {
 	case slices.ContainsFunc(d.Bad, isSame):
 		return true, true
@@ -27,6 +23,28 @@ func (d Declared) Judge(status string) (isBad, isSettled bool) {
 		return false, false
 	}
 	return len(d.Good) > 0, true
+}
+
+func areSame(status, other string) bool {
+	code, isCode := ParseCode(status)
+	otherCode, isOtherCode := ParseCode(other)
+	return strings.EqualFold(status, other) || isCode && isOtherCode && code == otherCode
+}
+
+// GoodList is the text of the option good_statuses: statuses with commas between them.
+type GoodList string
+
+// AnyUnknown, as a GoodList, stands for every status that the rule does not understand.
+const AnyUnknown GoodList = "*"
+
+// Has reports whether it names a status. A blank one is always good.
+func (l GoodList) Has(status string) bool {
+	for listed := range strings.SplitSeq(string(l), ",") {
+		if areSame(strings.TrimSpace(status), strings.TrimSpace(listed)) && GoodList(listed) != AnyUnknown {
+			return true
+		}
+	}
+	return strings.TrimSpace(status) == ""
 }
 
 // Understands reports whether IsBad knows a status, and does not merely let it pass.
@@ -40,8 +58,10 @@ func (c Codes) Understands(status string) bool {
 		return false
 	}
 	isClassicUncertain := code&classicBits >= uncertain && code&classicBits < uncertain+28
+	// Ignition's further good codes lie between those of OPC DA.
+	isProvisional := code >= 200 && code <= 203
 	// OPC UA's other codes have their lower half clear, but for flags that a sure severity outweighs.
-	return c != Unstated || code&classicBits == 0 || code >= firstSevere || IsClassicGood(status) || isClassicUncertain
+	return c != Unstated || code&classicBits == 0 || code >= firstSevere || IsClassicGood(status) || isClassicUncertain || isProvisional
 }
 
 // isSaidInWords reports whether a status, or the label of its code, says that it is good, uncertain or bad.

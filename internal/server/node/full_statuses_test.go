@@ -14,7 +14,7 @@ import (
 	"shoal/internal/tests/tier"
 )
 
-// This is a known issue, so the test is expected to fail. A leader weighs each command of a long post by itself.
+// A leader weighs each command of a long post by itself.
 func TestALongPostToAFullNodeSavesNoValueWithoutItsStatus(t *testing.T) {
 	tier.NoRace(t)
 	const limit, known, lines = 512 << 20, "readings,plant=p,line=l,device=known", 1200
@@ -57,7 +57,6 @@ func TestALongPostToAFullNodeSavesNoValueWithoutItsStatus(t *testing.T) {
 		return connection.QueryRow(ctx, "SELECT count(*) FILTER (WHERE sensor = 't') - count(*) FILTER (WHERE sensor = 't.quality') - 1 FROM text_readings").Scan(&bare)
 	})
 	if bare > 0 {
-		t.Skipf("expected to fail: %d values have no status", bare)
+		t.Errorf("%d values have no status", bare)
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
