@@ -50,6 +50,8 @@ type decoding struct {
 	m     *Message
 	out   *Batch
 	whole enclosing
+	// meridiems is valid once whole has been searched.
+	meridiems []meridiem
 	// doubts has the first of each reason for which readings were set aside.
 	doubts [doubtReasons]*doubt
 	// mayBeTime is a key that is not known to give the time, and may. untimed counts the other readings that got the time of arrival.
@@ -208,7 +210,7 @@ func (f *JSONFormat) read(m *Message, out *Batch, whole gjson.Result, s *scope) 
 	}
 	f.decoding = decoding{m: m, out: out, whole: enclosing{value: whole}}
 	if walk(whole, *s); f.mayBeTime != "" && f.untimed > 0 {
-		*out, f.decoding = before, decoding{m: m, out: out, whole: f.whole, ifUntimed: doubtOfUnknownTime(f.mayBeTime)}
+		*out, f.decoding = before, decoding{m: m, out: out, whole: f.whole, meridiems: f.meridiems, ifUntimed: doubtOfUnknownTime(f.mayBeTime)}
 		walk(whole, *s)
 	}
 	for _, d := range f.doubts {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"shoal/internal/tools/importer"
+	"shoal/internal/values/types"
 )
 
 // shapes are ways to send the reading a=VALUE, with some further members at KEYS.
@@ -48,7 +49,7 @@ func TestAPartOfATimeIsUsedOrPutsItInDoubt(t *testing.T) {
 	}
 	// Each makes 05:00 the time of the tests, or cannot be understood.
 	for keys, isClear := range map[string]bool{`"timezone": "America/Chicago"`: true, `"wo": "America/Chicago"`: true, `"utc_offset": "-05:00"`: true, `"tz": "UTC-5"`: true,
-		`"tz": "CDT"`: false, `"utcOffset": -300`: false, `"tz": {"hours": -5}`: false, `"m": "PM"`: false, `"tz": "America/Chicago", "half": "a.m."`: false} {
+		`"tz": "CDT"`: false, `"utcOffset": -300`: false, `"tz": {"hours": -5}`: false, `"m": "PM"`: false, `"tz": "America/Chicago", "half": "p.m."`: false} {
 		for _, shape := range shapes {
 			message := shaped(shape, `"time": "2024-03-13 05:00:00"`, keys, 7)
 			got := decodedBy(t, &Settings{Table: "readings", Zone: berlin}, "p/l/d", message)
@@ -61,6 +62,40 @@ func TestAPartOfATimeIsUsedOrPutsItInDoubt(t *testing.T) {
 	for _, agrees := range []string{`"tz": "CET"`, `"meta": {"tz": "Europe/Paris"}`, `"tz": 0.31`} {
 		if got := decodedBy(t, &Settings{Table: "readings", Zone: berlin}, "p/l/d", shaped(shapes[0], `"time": "2024-03-13 11:00:00"`, agrees, 7)); fateOf(got, 7) != "" {
 			t.Errorf("%s gives %s", agrees, got)
+		}
+	}
+}
+
+func TestACountOrAShiftPutsNoReadingInDoubt(t *testing.T) {
+	at := func(clock, keys string) [2]string { return [2]string{`"time": "2024-03-13 ` + clock + `:00:00"`, keys} }
+	const now = `"ts": @`
+	for name, c := range map[string]struct {
+		messages [][2]string
+		isSound  bool
+	}{
+		"a count of bad parts":          {[][2]string{{now, `"bad": 3`}}, true},
+		"no parts yet":                  {[][2]string{{now, `"good": 0, "bad": 0`}}, true},
+		"the first bad part":            {[][2]string{{now, `"good": 70, "bad": 1`}}, true},
+		"a count that starts again":     {[][2]string{{now, `"good": 70`}, {now, `"good": 71`}, {now, `"good": 0`}}, true},
+		"a true of 255":                 {[][2]string{{now, `"valid": 255`}, {now, `"valid": 0`}}, false},
+		"a truth or a first count":      {[][2]string{{now, `"good": 1`}, {now, `"good": 0`}}, false},
+		"a truth beside a count":        {[][2]string{{now, `"good": 70, "valid": 0`}}, false},
+		"a code":                        {[][2]string{{now, `"good": 70, "error": 3`}}, false},
+		"the morning's shift":           {[][2]string{at("11", `"shift": "AM"`)}, true},
+		"that shift after noon":         {[][2]string{at("13", `"shift": "AM"`), at("12", `"shift": "AM"`)}, true},
+		"noon":                          {[][2]string{at("12", `"m": "PM"`)}, true},
+		"midnight on a clock of twelve": {[][2]string{at("11", `"m": "AM"`), at("12", `"m": "AM"`)}, false},
+		"a shift beside such a clock":   {[][2]string{at("05", `"shift": "AM", "m": "PM"`)}, false},
+	} {
+		for _, shape := range []string{shapes[0], shapes[1], shapes[2], shapes[7]} {
+			var messages []string
+			for i, each := range c.messages {
+				messages = append(messages, shaped(shape, each[0], each[1], len(c.messages)-i))
+			}
+			got := decodedBy(t, &Settings{Table: "readings", Zone: types.FixedZone(0)}, "p/l/d", messages...)
+			if fate := fateOf(got, 1); strings.Contains(fate, "!") == c.isSound || fate == "missing" {
+				t.Errorf("%s as %s gives %s", name, shape, got)
+			}
 		}
 	}
 }

@@ -70,7 +70,7 @@ func (f *JSONFormat) readStatuses(o *object) {
 		switch m := &o.members[i]; {
 		case m.word.role != statusKey || m.role != readingKey:
 		case m.word.truths != nil:
-			if f.judge(o.quality).isBad || !f.mayDeny(m) {
+			if !o.hasValue && f.isCount(o, m, o.members) || f.judge(o.quality).isBad || !f.mayDeny(m) {
 				continue
 			}
 			if !o.hasValue && !isInDoubt {
@@ -95,13 +95,19 @@ func (f *JSONFormat) readHeaderStatuses(o *object) {
 		if header.value.Type != gjson.JSON || header.role != envelopeKey && (header.role != readingKey || !header.word.headsStates) {
 			continue
 		}
+		var statuses []member
 		header.value.ForEach(func(key, value gjson.Result) bool {
-			m := member{key: key.Str, word: f.wordOf(key.Str), value: value}
-			if m.word.role == statusKey && o.doubt == nil && (m.word.truths != nil && f.mayDeny(&m) || f.judge(value.Str).isSure && f.judge(value.Str).isBad) {
-				o.doubt, header.own = doubtOfStatus(&m), &ownStatus{quality: o.quality, isCause: true}
+			if w := f.wordOf(key.Str); w.role == statusKey {
+				statuses = append(statuses, member{key: key.Str, word: w, value: value})
 			}
 			return true
 		})
+		for _, m := range statuses {
+			denies := m.word.truths != nil && !f.isCount(o, &m, statuses) && f.mayDeny(&m)
+			if o.doubt == nil && (denies || f.judge(m.value.Str).isSure && f.judge(m.value.Str).isBad) {
+				o.doubt, header.own = doubtOfStatus(&m), &ownStatus{quality: o.quality, isCause: true}
+			}
+		}
 	}
 }
 

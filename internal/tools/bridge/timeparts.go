@@ -6,6 +6,7 @@ import (
 	"math"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
@@ -15,14 +16,18 @@ import (
 )
 
 // A time that names no zone may have further parts under keys of their own. The zone of its object, or of the nearest around that, is used.
-// Any other part puts the time in doubt.
+// Any other zone puts the time in doubt, and so does an AM or a PM that would change it.
 
 // timePart is a member that may be one. Its key is empty if there is none.
 type timePart struct {
 	key   string
 	value gjson.Result
-	// isMeridiem says that it is AM or PM, and no zone.
-	isMeridiem bool
+}
+
+// meridiem is a key that has AM or PM.
+type meridiem struct {
+	timePart
+	isPM bool
 }
 
 // enclosing is a message or an object that is being read. part is valid once isSearched.
@@ -32,7 +37,7 @@ type enclosing struct {
 	isSearched bool
 }
 
-// findPart searches an object's members and those of some levels below. It prefers AM or PM, which leaves the time in doubt whatever its zone.
+// findPart searches an object's members and those of some levels below for a zone, and notes each AM and PM.
 func (f *JSONFormat) findPart(in gjson.Result, levels int) (found timePart) {
 	in.ForEach(func(key, value gjson.Result) bool {
 		next := timePart{key: key.Str, value: value}
@@ -44,16 +49,46 @@ func (f *JSONFormat) findPart(in gjson.Result, levels int) (found timePart) {
 				next = f.findPart(value, levels-1)
 			}
 		case vocabulary.IsMeridiem(value.Str):
-			next.isMeridiem = true
+			f.noteMeridiem(meridiem{next, vocabulary.IsPM(value.Str)})
+			return true
 		case !w.headsZones && !vocabulary.IsZone(value.Str), value.Type == gjson.Number && f.measuresUnder(key.Str, value.Num):
 			return true
 		}
-		if found.key == "" || next.isMeridiem {
+		if found.key == "" {
 			found = next
 		}
-		return !found.isMeridiem
+		return true
 	})
 	return found
+}
+
+// noteMeridiem keeps the first few keys for each of the two.
+func (f *JSONFormat) noteMeridiem(m meridiem) {
+	alike := 0
+	for _, other := range f.meridiems {
+		if other.isPM == m.isPM {
+			if alike++; other.key == m.key || alike == mostLabels {
+				return
+			}
+		}
+	}
+	f.meridiems = append(f.meridiems, m)
+}
+
+// changingMeridiem returns one of the message's that would make another time of a local one, or nil. A key that has stood beside
+// an hour which no clock of twelve shows, as a shift's does, is no part of its sender's times.
+func (f *JSONFormat) changingMeridiem(local int64) *meridiem {
+	const noon = 12
+	hour := time.UnixMicro(local).UTC().Hour()
+	for i, m := range f.meridiems {
+		isApart := mix(mix(hashNames(f.Table, &f.m.Source.names), xxhash.Sum64String(m.key)), noon)
+		if hour == 0 || hour > noon {
+			f.Memory.note(isApart)
+		} else if m.isPM != (hour == noon) && !f.Memory.knows(isApart) {
+			return &f.meridiems[i]
+		}
+	}
+	return nil
 }
 
 // measuresUnder reports whether a key such as "tz" has had a number that is no offset in any unit, as a torque's is.
@@ -76,7 +111,10 @@ func (f *JSONFormat) partIn(e *enclosing, levels int) timePart {
 // zoneAt returns that of a local time, in microseconds, which stands at some depth of the message.
 func (f *JSONFormat) zoneAt(depth int, local int64) (*types.Zone, error) {
 	stray := f.partIn(&f.whole, MaxDepth)
-	for ; stray.key != "" && !stray.isMeridiem && depth > 0; depth-- {
+	if m := f.changingMeridiem(local); m != nil {
+		return nil, m.errMayBePart()
+	}
+	for ; stray.key != "" && depth > 0; depth-- {
 		if e := &f.enclosing[depth]; e.value.IsObject() && f.partIn(e, 1).key != "" {
 			if zone := e.part.zone(); zone != nil {
 				return zone, nil
@@ -87,11 +125,15 @@ func (f *JSONFormat) zoneAt(depth int, local int64) (*types.Zone, error) {
 	}
 	switch {
 	case stray.key != "" && !stray.agreesWith(f.Zone, local):
-		return nil, fmt.Errorf("the key %.100[1]q is %.100[2]s, and may be a part of it; send the time with its offset, or give --sensor-keys %.100[1]s", stray.key, stray.value.Raw)
+		return nil, stray.errMayBePart()
 	case f.Zone == nil:
 		return nil, errors.New("nothing else does; give --time-zone")
 	}
 	return f.Zone, nil
+}
+
+func (p timePart) errMayBePart() error {
+	return fmt.Errorf("the key %.100[1]q is %.100[2]s, and may be a part of it; send the time with its offset, or give --sensor-keys %.100[1]s", p.key, p.value.Raw)
 }
 
 // zone returns nil unless the part can mean only one. A bare number has no unit, and countries share abbreviations.
@@ -109,7 +151,7 @@ func (p timePart) zone() *types.Zone {
 }
 
 func (p timePart) agreesWith(given *types.Zone, local int64) bool {
-	if given == nil || p.isMeridiem {
+	if given == nil {
 		return false
 	}
 	at, _ := given.FromLocal(local)

@@ -83,6 +83,8 @@ type word struct {
 	// ownerPlain is the plain form of the status's Owner.
 	ownerPlain string
 	truths     map[bool]string
+	// mayCount says that a number under it is a truth or a count, and no code.
+	mayCount bool
 	// isOPC says that OPC UA gives it a meaning.
 	isOPC bool
 	// isSensor says that a flag has made it a reading, and isLoose that it names no sensor, however it changes.
@@ -142,6 +144,7 @@ func (k *Keys) meaningOf(key string) *word {
 	isKey := func(given string) bool { return given == key || plain != "" && vocabulary.Plain(given) == plain }
 	w := usualMeaning(key, plain)
 	w.plain, w.truths, w.isOPC = plain, vocabulary.Truths(key), opcWords[plain] != 0
+	w.mayCount = w.truths != nil && !vocabulary.HeadsCodes(key)
 	w.mayIdentify, w.hintsAtTime = vocabulary.MayIdentify(key), vocabulary.HintsAtTime(key) || w.role == timeKey
 	w.textIdentifies = w.mayIdentify || w.role == placeKey || w.role == sensorKey || vocabulary.Places.Has(key)
 	w.isLoose = vocabulary.IsOccasion(key) || vocabulary.IsRemark(key) || w.role == statusKey || w.role == timeKey

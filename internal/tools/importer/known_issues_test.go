@@ -40,21 +40,16 @@ func TestAFileWhoseMeaningIsInDoubtIsNotTakenWhole(t *testing.T) {
 	}
 }
 
-// These are known issues, so the test is expected to fail.
-func TestAGearIsNoTagAndAnAreaNoTimeZone(t *testing.T) {
+// This is a known issue, so the test is expected to fail. The numbers of tags that are logged in bursts give the same rows.
+func TestAGearIsNoTag(t *testing.T) {
 	t.Parallel()
-	check, gears, areas := checker(t), "time,gear,speed\n", "time,temp,area\n"
+	gears := "time,gear,speed\n"
 	for i := range 300 {
 		gear := 1 + i/7%5
 		gears += fmt.Sprintf("%d,%d,%d.%d\n", 1_710_324_000+i, gear, 20*gear+i%3, i%10)
-		areas += fmt.Sprintf("2024-03-13 10:%02d:%02d,21.%d,EAST\n", i/60, i%60, i%10)
 	}
-	for name, file := range map[string]string{"gear": gears, "area": areas} {
-		t.Run(name, func(t *testing.T) {
-			if _, err := check(file); err != nil {
-				t.Skipf("expected to fail: %v", err)
-			}
-			t.Error("this now passes: make it a plain test, and remove the known issue")
-		})
+	if _, err := checker(t)(gears); err != nil {
+		t.Skipf("expected to fail: %v", err)
 	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

@@ -202,6 +202,24 @@ func TestAZoneUnderAnyHeadingIsUsedOrRefused(t *testing.T) {
 	)...)
 }
 
+func TestAWordThatAlsoAbbreviatesAZoneIsNoneIfItsColumnShowsThat(t *testing.T) {
+	t.Parallel()
+	check := checker(t)
+	for column, isZone := range map[string]bool{
+		"area EAST": false, "unit VOLT": false, "product ART": false, "result MET": false, "Wo EAST WEST NORTH": false,
+		"Wo BRT": true, "zone JST": true, "zone_name JST": true, "Wo EET EEST": true, "location US/Central": true,
+	} {
+		heading, cells := strings.Fields(column)[0], strings.Fields(column)[1:]
+		file := "time,tag,value," + heading + "\n"
+		for i, cell := range cells {
+			file += fmt.Sprintf("2024-03-13 10:00,s%d,21.5,%s\n", i, cell)
+		}
+		if _, err := check(file); strings.Contains(fmt.Sprint(err), "may hold the zone") != isZone || err != nil && !isZone {
+			t.Errorf("%s: %v", column, err)
+		}
+	}
+}
+
 func TestASensorThatIsHeadedLikeAZoneIsRead(t *testing.T) {
 	t.Parallel()
 	file := "time,TZ1,dwell_time_zone_1\n"

@@ -25,12 +25,32 @@ func hintsAtZone(text string) bool { return zoneHint.MatchString(strings.Replace
 
 // mayNameZone reports whether a cell names a zone in a way that no state, unit or country does.
 func mayNameZone(cell string) bool {
-	isName := strings.Contains(cell, "/") || cell == "Z" || len(cell) >= len("JST") && cell == strings.ToUpper(cell) && strings.HasSuffix(cell, "T")
-	if isName {
+	if strings.Contains(cell, "/") {
 		_, err := namedZone(cell)
-		return err == nil || isSharedAbbreviation(cell)
+		return err == nil
 	}
 	return vocabulary.IsZone(cell) || zoneLike.MatchString(cell)
+}
+
+// mayAbbreviateZone is true of words such as EAST and VOLT too.
+func mayAbbreviateZone(cell string) bool {
+	if cell != "Z" && (len(cell) < len("JST") || cell != strings.ToUpper(cell) || !strings.HasSuffix(cell, "T")) {
+		return false
+	}
+	_, err := namedZone(cell)
+	return err == nil || isSharedAbbreviation(cell)
+}
+
+// mayHaveZones takes mere abbreviations for zones only if the column has no other word, and its heading does not say what else they are.
+func (l *layout) mayHaveZones(column int) bool {
+	heading := l.free[column]
+	if hintsAtZone(heading) && !l.isMeasured(column) || l.mostly(column, mayNameZone) {
+		return true
+	}
+	isNamed := vocabulary.Places.Has(heading) || vocabulary.MayIdentify(heading) || vocabulary.HeadsStates(heading)
+	speaksOfTime := vocabulary.HintsAtTime(heading) || strings.Contains(vocabulary.Plain(heading), "zone")
+	isOtherWord := func(cell string) bool { return !isMissing(cell) && !mayAbbreviateZone(cell) && !mayNameZone(cell) }
+	return (!isNamed || speaksOfTime) && l.mostly(column, mayAbbreviateZone) && !slices.ContainsFunc(l.cells(column), isOtherWord)
 }
 
 // checkStrayZones fails if the times name no zone, and a column that is left over may name another than the user does.
@@ -42,8 +62,7 @@ func (l *layout) checkStrayZones() error {
 		zone, err := namedZone(cell)
 		return err == nil && l.Zone != nil && zone.Name() == l.Zone.Name()
 	}
-	mayHaveZones := func(c int) bool { return hintsAtZone(l.free[c]) && !l.isMeasured(c) || l.mostly(c, mayNameZone) }
-	for _, column := range l.unused(mayHaveZones) {
+	for _, column := range l.unused(l.mayHaveZones) {
 		if cells := slices.Compact(l.cells(column)); count(cells, isGiven) < len(cells) {
 			return fmt.Errorf("the column %[1]q has %[2]q, and may hold the zone of the times; write them with their offsets, or give their zone with --time-zone, and --ignore %[1]q; "+
 				"if it is a sensor, list it among --sensor-columns", l.headings[column], cells[0])

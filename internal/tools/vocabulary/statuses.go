@@ -7,6 +7,7 @@ var (
 	statusWord    = regexp.MustCompile(`(?i)quality|qualität|status`)
 	// numberedStatus is how FactoryTalk heads the status that follows each sensor of a wide log.
 	numberedStatus = regexp.MustCompile(`(?i)^sts_?\d+$`)
+	trouble        = regexp.MustCompile(`err|fault|failure`)
 
 	goodIfTrue, badIfTrue = map[bool]string{false: "Bad", true: "Good"}, map[bool]string{false: "Good", true: "Bad"}
 	truths                = map[string]map[bool]string{"good": goodIfTrue, "isgood": goodIfTrue, "valid": goodIfTrue, "isvalid": goodIfTrue,
@@ -49,3 +50,6 @@ func HintsAtStatus(heading string) bool { return statusWord.MatchString(heading)
 
 // Truths returns the statuses that false and true stand for beside a value, under a heading such as PI's "Good", or nil.
 func Truths(heading string) map[bool]string { return truths[Plain(heading)] }
+
+// HeadsCodes reports whether such a heading names the trouble itself, so that a number under it may be its code. Under the others, that can only count things.
+func HeadsCodes(heading string) bool { return trouble.MatchString(Plain(heading)) }

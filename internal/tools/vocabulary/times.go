@@ -31,15 +31,19 @@ var (
 	// Zones head the zone of the time beside them.
 	Zones = words("tz timezone zeitzone utcoffset gmtoffset tzoffset")
 
-	zoneText     = regexp.MustCompile(`^([-+]\d\d:\d\d|(UTC|GMT)([-+][\d:]+)?|CES?T|[ECMP][DS]T|(Africa|America|Asia|Australia|Europe|Pacific)(/\w+)+)$`)
-	meridiemText = regexp.MustCompile(`(?i)^([ap]\.? ?m\.?|(vor|nach)m\.?|[上下]午|午[前後]|오[전후])$`)
+	zoneText = regexp.MustCompile(`^([-+]\d\d:\d\d|(UTC|GMT)([-+][\d:]+)?|CES?T|[ECMP][DS]T|(Africa|America|Asia|Australia|Europe|Pacific)(/\w+)+)$`)
+	amText   = regexp.MustCompile(`(?i)^(a\.? ?m\.?|vorm\.?|上午|午前|오전)$`)
+	pmText   = regexp.MustCompile(`(?i)^(p\.? ?m\.?|nachm\.?|下午|午後|오후)$`)
 )
 
 // IsZone reports whether a text is the name or the offset of a time zone, under whatever heading.
 func IsZone(text string) bool { return zoneText.MatchString(text) }
 
 // IsMeridiem reports whether a text is AM or PM, in some language.
-func IsMeridiem(text string) bool { return meridiemText.MatchString(text) }
+func IsMeridiem(text string) bool { return amText.MatchString(text) || IsPM(text) }
+
+// IsPM reports whether it is the second.
+func IsPM(text string) bool { return pmText.MatchString(text) }
 
 // KindOfTime returns what a heading says of a time.
 func KindOfTime(heading string) TimeKind {
