@@ -38,6 +38,8 @@ type Delivery struct {
 	IsKept, IsOwed bool
 	// IsResent says that the broker may have given it to a reader before.
 	IsResent bool
+	// isKeptWhole says that the cluster has its lines as text, and the broker no longer.
+	isKeptWhole bool
 	// doubtful, unless it is 0, is the time of its lines that may repeat another message's.
 	Doubtful int64
 	// Withdrawn, unless it is nil, is set once the message has passed to another reader.

@@ -87,6 +87,9 @@ type Poster struct {
 	// Waiting has the lines that the cluster has deferred, and waitsFor says why, if there are any.
 	Waiting  Batch
 	WaitsFor string
+	// MostStuck, unless it is 0, is for how long those may hold up others, as they have since stuckAt.
+	MostStuck time.Duration
+	stuckAt   time.Time
 	// Abandoned has the lines that were given up, and abandonedFor is what they waited for.
 	Abandoned    []byte
 	abandonedFor string
@@ -141,8 +144,11 @@ func (r *reply) isFinal(method string) bool {
 
 // hidesDeferred reports whether a node that is yet to be upgraded has turned lines away, and does not say which.
 func (r *reply) hidesDeferred() bool {
-	return len(r.DeferredLines) < r.Deferred || len(r.MalformedLines) < r.Malformed || r.Deferred == 0 && (r.Refused > 0 || r.status == http.StatusForbidden ||
-		slices.ContainsFunc(r.Lines, func(bad lineproto.BadLine) bool { return strings.HasPrefix(bad.Reason, "no table is named") }))
+	return len(r.DeferredLines) < r.Deferred || len(r.MalformedLines) < r.Malformed || r.Deferred == 0 && (r.Refused > 0 || r.status == http.StatusForbidden || r.lacksTable())
+}
+
+func (r *reply) lacksTable() bool {
+	return slices.ContainsFunc(r.Lines, func(bad lineproto.BadLine) bool { return strings.HasPrefix(bad.Reason, "no table is named") })
 }
 
 // Check fails if the cluster does not take the credentials. It waits for a node that can tell.

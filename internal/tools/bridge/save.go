@@ -48,6 +48,8 @@ type saving struct {
 	notes    Batch
 	// unread has the entries that keep messages, and those that the cluster has turned down for good.
 	unread []Leftover
+	// isPartial says that some lines wait for a plant's right or for memory, and lacksTable that some wait for their table.
+	isPartial, lacksTable bool
 	// wrongTable is set if --table cannot be right.
 	wrongTable error
 }
@@ -99,6 +101,10 @@ func (s *saving) save(ctx context.Context) (saved []uint16, _ error) {
 	slices.SortFunc(s.deferred, func(a, b Leftover) int { return compareSpans(a.Span, b.Span) })
 	saved, p.Waiting = s.Without(s.deferred)
 	p.WaitsFor = cmp.Or(s.cause, p.abandonedFor)
+	if p.isStuck(s.isPartial && !s.lacksTable) {
+		kept, err := p.keepStuck(ctx, s.cause)
+		return append(saved, kept...), err
+	}
 	return saved, nil
 }
 
@@ -242,6 +248,7 @@ func (s *saving) deviceOf(entry Span) [3]string {
 
 // noteLeft takes the entries that a reply lists as deferred or malformed.
 func (s *saving) noteLeft(r *reply, entries []Span) {
+	s.isPartial, s.lacksTable = s.isPartial || r.Refused > 0 || r.status == http.StatusForbidden, s.lacksTable || r.lacksTable()
 	slices.Sort(r.DeferredLines)
 	number := 1
 	for _, entry := range entries {

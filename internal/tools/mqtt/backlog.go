@@ -16,7 +16,7 @@ const (
 	probes, leastHold = 3, 20 * time.Millisecond
 	// NATS speaks only 3.1.1. For its ack_wait, which resendTime covers by default, it withholds what an earlier connection left in flight,
 	// and what found the window full of another filter's messages. That window is taken to have leastWindow or more.
-	resendTime, resendSlack, leastWindow = 30*time.Second + resendSlack, 5 * time.Second, 10
+	resendTime, resendSlack, leastWindow = 30*time.Second + resendSlack, 5 * time.Second, bridge.LeastWindow
 )
 
 // backlog is a broker's queue for some filters, which it may drop once they are given up.
@@ -119,7 +119,7 @@ func (s *subscriber) saveBacklog(ctx context.Context, c *connection, saveNext fu
 	}
 	c.backlog.drain(func(length time.Duration) (int, bool) {
 		isHeard := c.answersAround(ctx, length)
-		return c.queue.deliveries() + len(s.poster.Waiting.Deliveries), isHeard
+		return c.queue.deliveries() + s.poster.Waiting.InFlight(), isHeard
 	}, func(length time.Duration) bool {
 		if time.Since(reportedAt) > bridge.ReportEvery {
 			warning := "former topics are kept while the broker may hold their messages"

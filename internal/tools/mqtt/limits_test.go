@@ -1,6 +1,9 @@
 package mqtt
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,24 +13,79 @@ import (
 
 const nowPasses = "this now passes: make it a plain test, and remove the known issue"
 
-// This is a known issue, so the test is expected to fail. The lines that wait may not be dropped, and there is room for only so many.
-func TestAMessageIsSavedBehindAnyAmountOfDeferredLines(t *testing.T) {
+// stuckRig saves messages by hand, with a token that may write only the plant p.
+type stuckRig struct {
+	*rig
+	s *subscriber
+	c *connection
+}
+
+func newStuckRig(t *testing.T) stuckRig {
 	r := newRig(t, "line", "+/+/+")
 	r.rows("SELECT shoal.limit_to_plants('broker', '{p}')::text")
 	topics, _ := parseTopics(&r.config)
 	s := &subscriber{poster: bridge.NewPoster(&r.config.Settings), session: new(session), intake: intake{topics: topics, format: plainFormat{bridge.LineFormat{Precision: time.Nanosecond}, topics}}}
-	c := &connection{queue: newQueue(&s.intake)}
-	forbidden := `readings,plant=q note="` + strings.Repeat("x", 1000) + "\" 1710324000000000000\n"
-	for _, payload := range []string{strings.Repeat(forbidden, bridge.BatchBytes/len(forbidden)+1), "readings a=1"} {
-		c.queue.add(&message{topic: "p/l/d", payload: []byte(payload)})
-		if _, err := s.saveNext(t.Context(), c, false); err != nil || !strings.Contains(s.poster.WaitsFor, `plant "q"`) {
-			t.Fatalf("it waits for %q: %v", s.poster.WaitsFor, err)
+	s.poster.MostStuck = time.Hour
+	return stuckRig{r, s, &connection{queue: newQueue(&s.intake)}}
+}
+
+const keptLines = "SELECT count(*)::text FROM rejected_text_readings WHERE sensor = '(line).message'"
+
+func TestAMessageIsSavedBehindAnyAmountOfDeferredLines(t *testing.T) {
+	r := newStuckRig(t)
+	save := func(payload string) {
+		r.c.queue.add(&message{topic: "p/l/d", payload: []byte(payload)})
+		if _, err := r.s.saveNext(t.Context(), r.c, false); err != nil {
+			t.Fatal(err)
 		}
 	}
-	if r.rows(everything) == "" {
-		t.Skip("expected to fail: the sound message was not saved")
+	const count = 140
+	var forbidden strings.Builder
+	for i := range count {
+		fmt.Fprintf(&forbidden, "readings,plant=q note=\"%s\" %d\n", strings.Repeat("x", bridge.BatchBytes/(count-1)), 1710324000000000000+i*1000)
 	}
-	t.Error(nowPasses)
+	save("readings a=1 1710324000000000000")
+	save(forbidden.String())
+	save("readings a=2 1710324001000000000")
+	r.await(everything, "p/l/d a 0 1")
+	r.await(keptLines, "0")
+
+	r.s.poster.MostStuck = time.Nanosecond
+	save("")
+	save("")
+	r.await(everything, "p/l/d a 0 1", "p/l/d a 1 2")
+	r.await(keptLines, fmt.Sprint(count))
+}
+
+func TestLinesThatFillAWindowAreKeptOnceAndStillSavedWhenTheyCanBe(t *testing.T) {
+	r := newStuckRig(t)
+	save := func(plant string, ids ...uint16) []uint16 {
+		for _, id := range ids {
+			r.c.queue.add(&message{topic: plant + "/l/d", packetID: id, payload: fmt.Appendf(nil, "readings a=%d %d", id, 1710324000000000000+int(id)*1000)})
+		}
+		b, _ := r.c.queue.take(t.Context())
+		saved, err := r.s.poster.Save(t.Context(), &cmp.Or(b, new(parcel)).Batch)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return saved
+	}
+	expect := func(got []uint16, want ...uint16) {
+		if t.Helper(); !slices.Equal(got, want) {
+			t.Errorf("%v are acknowledged, want %v", got, want)
+		}
+	}
+	expect(save("p", 100), 100)
+	expect(save("q", 1, 2, 3, 4, 5, 6, 7, 8, 9, 10))
+	r.s.poster.MostStuck = time.Nanosecond
+	expect(save("q"), 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
+	expect(save("q", 11), 11)
+	r.await(keptLines, "11")
+
+	r.rows("SELECT shoal.limit_to_plants('broker', '{p,q}')::text")
+	expect(save("q", 12), 12)
+	r.await("SELECT count(*)::text FROM readings WHERE plant = 'q'", "12")
+	r.await(keptLines, "11")
 }
 
 // Aedes can send a message twice as a connection starts, and two equal messages give the same bytes. Neither may be lost.

@@ -86,6 +86,9 @@ func (m *message) refuse(out *bridge.Batch, part []byte, cause error) {
 	}
 }
 
+// mostStuck gives an admin a moment to supply the right or the memory that many lines wait for.
+const mostStuck = time.Minute
+
 type subscriber struct {
 	Config
 	intake
@@ -162,7 +165,7 @@ func (s *subscriber) keepServing(ctx context.Context) (err error) {
 	case s.host != nil:
 		return fmt.Errorf("%w; the next run with this --state-dir will save the rest", err)
 	}
-	return fmt.Errorf("%w; the broker will send again what has QoS 1 and was not saved, to --client-id %s", err, s.ClientID)
+	return fmt.Errorf("%w; the broker will send again what has QoS 1 and was neither saved nor kept whole, to --client-id %s", err, s.ClientID)
 }
 
 // begin takes up where the last run ended.
@@ -200,6 +203,7 @@ func (s *subscriber) begin(ctx context.Context, destination ingest.Destination) 
 		_, err := s.poster.Save(ctx, &stale)
 		return err
 	}
+	s.poster.MostStuck = mostStuck
 	s.memory.Recall(s.session.read)
 	return s.poster.ShareClaims(ctx, s.memory.Exchange)
 }
