@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -178,7 +179,7 @@ func (l *textList) add(readings []backend.Reading) {
 		}
 		position, known := l.positions[text]
 		if !known {
-			position, l.encoded = len(l.positions), wire.AppendBytes(l.encoded, text)
+			position, l.encoded = len(l.positions), wire.AppendBytes(cpu.Grown(l.encoded, binary.MaxVarintLen32+len(text)), text)
 			l.positions[text] = position
 		}
 		r.Value = float64(position)

@@ -98,7 +98,7 @@ func (o *deviceIndexer) AddPointKey(internal sstable.InternalKey, _ []byte) erro
 	if len(key) <= keyspace.RowPrefixLength || key[0] != keyspace.KindRow || len(o.device) > 0 && bytes.HasPrefix(key[keyspace.RowPrefixLength:], o.device) {
 		return nil
 	}
-	device, span := keyspace.ParseRowKey(key).Device, keyspace.Everything
+	device, span := keyspace.DeviceOfRow(key), keyspace.Everything
 	if device != "" {
 		span = keys.Point(device)
 	}

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -97,6 +98,15 @@ func ParseRowKey(key []byte) RowID {
 	rest := string(key[RowPrefixLength:])
 	n := DeviceLength(rest)
 	return RowID{catalog.TableID(binary.BigEndian.Uint32(key[ShelfPrefixLength:])), keys.Key(rest[:n]), rest[n:]}
+}
+
+// DeviceOfRow is ParseRowKey for the device alone. It copies no more, since a rejected text is a part of its key.
+func DeviceOfRow(key []byte) keys.Key {
+	if len(key) < RowPrefixLength {
+		return ""
+	}
+	rest := key[RowPrefixLength:]
+	return keys.Key(rest[:DeviceLength(unsafe.String(unsafe.SliceData(rest), len(rest)))])
 }
 
 // WithKind returns a copy of a key with another first byte.

@@ -144,7 +144,7 @@ func (u *unpacker) load(encoded []byte) (bool, error) {
 
 // start readies the loaded pack, which lies under packKey, for keyAt and chainAt.
 func (u *unpacker) start(packKey []byte) {
-	device := keyspace.ParseRowKey(packKey).Device
+	device := keyspace.DeviceOfRow(packKey)
 	u.prefixLength = keyspace.RowPrefixLength + len(device)
 	u.key, u.cells = append(u.key[:0], packKey[:u.prefixLength]...), u.Row(device, u.sensor, 0, types.Null())
 }
@@ -188,7 +188,7 @@ func (u *unpacker) each(packKey, from []byte, visit func(key, chain []byte) bool
 // sensorEnd returns a key above those of all the packs that could hold a row. A scan that went further
 // would step over every key that the device's later sensors have had deleted.
 func sensorEnd(key []byte) []byte {
-	length := keyspace.RowPrefixLength + len(keyspace.ParseRowKey(key).Device)
+	length := keyspace.RowPrefixLength + len(keyspace.DeviceOfRow(key))
 	// A row key starts with the sensor's name, and two zeros end that.
 	if end := bytes.Index(key[length:], []byte{0, 0}); end >= 0 {
 		length += end + 2

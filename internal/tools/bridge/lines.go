@@ -176,6 +176,8 @@ func (f LineFormat) checkTag(out *Batch, m *Message, start int, entry []byte) *d
 func (f LineFormat) appendEntry(out *Batch, m *Message, entry []byte) (isTimed bool, err error) {
 	if err := out.CheckRoom(); err != nil {
 		return false, err
+	} else if len(entry) > postBytes {
+		return false, fmt.Errorf("a line is too large to post: the limit is %d MiB", postBytes>>20)
 	}
 	start, keyEnd := len(out.Lines), lineproto.KeyLength(entry)
 	if out.Lines, err = m.Source.appendKey(out.Lines, entry[:keyEnd]); err != nil {

@@ -259,7 +259,7 @@ func TestAMessageThatFitsNoPostStopsNoOther(t *testing.T) {
 	client.Send("p/l/d", "readings a=3 1710324003000000000\nreadings image=\""+strings.Repeat("A", 65<<20)+"\" 1710324002000000000\nreadings a=1 1710324001000000000")
 	client.Send("p/l/d", "readings a=4 1710324004000000000")
 	r.await(everything, "p/l/d a 1 1", "p/l/d a 3 3", "p/l/d a 4 4")
-	if r.awaitRefused("too large", "over 64 KiB"); kept.Load() < 65<<20 {
+	if r.awaitRefused("too large"); kept.Load() < 65<<20 || kept.Load() > 2*65<<20 {
 		t.Errorf("%d bytes are kept", kept.Load())
 	}
 }
