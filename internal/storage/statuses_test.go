@@ -61,3 +61,20 @@ func TestAStatusThatIsNotNewerThanItsValuesIsHeld(t *testing.T) {
 		}
 	}
 }
+
+// This is a known issue, so the test is expected to fail. A backfill says only of its own sensors what it has checked.
+func TestABackfillIsHeldIfAStatusHasTakenItsTimeSinceItsCheck(t *testing.T) {
+	const statusTable = readingsTable + 1
+	r, device := newSealedRange(t), keys.Device("p", "l", "d")
+	value := backend.Reading{Device: device, Table: readingsTable, Sensor: "n", Time: epoch + 1}
+	r.do(command.EncodeWrite(nil, command.Terms{Since: r.stamp}, []backend.Reading{value}))
+	r.stamp++
+	terms := command.Terms{Since: r.stamp, Checked: r.stamp, Whole: true, Notes: true, Statuses: []command.StatusTable{{Values: readingsTable, Statuses: statusTable}}}
+	status := backend.Reading{Device: device, Table: statusTable, Sensor: "n.quality", Time: epoch, Detail: &backend.Detail{Text: "Bad", IsText: true}}
+	r.do(command.EncodeWrite(nil, command.Terms{Since: r.stamp}, []backend.Reading{status}))
+	value.Time = epoch
+	if got := apply(r.Range, r.stamp+1, command.EncodeBackfill(nil, terms, []backend.Reading{value}, nil)); len(got.Held) == 0 {
+		t.Skip("expected to fail: the value stands beside the status")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}

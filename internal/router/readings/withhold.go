@@ -173,7 +173,8 @@ func (each *suspect) appendQuestions(asked, sorted []backend.Reading, numbers ca
 			each.places = append(each.places, sent)
 		}
 		own := ofLine(sent, text.Line)
-		if len(sent) > 0 && sent[0].Line < text.Line && ofLine(atMoment(sorted, *each.status), sent[0].Line) == nil {
+		// A value that follows the first status with none of its own is withheld itself.
+		if len(sent) > 0 && sent[0].Line < first.Line {
 			each.hasValue, each.isRepeat = true, own != nil && sameValues(own, &sent[0])
 		}
 		if own != nil {

@@ -143,7 +143,9 @@ func (b *Buffer) release(writes []*write) {
 		return
 	}
 	for _, alike := range byTerms(writes) {
-		b.save(alike)
+		for _, agreeing := range byStatuses(alike) {
+			b.save(agreeing)
+		}
 	}
 }
 

@@ -72,3 +72,23 @@ func TestAnUndatedWriteBarsNoDeletedTimesOfAnothersSensors(t *testing.T) {
 		t.Errorf("the writes of one sensor form the groups %v", got)
 	}
 }
+
+func TestWritesThatDifferAboutAStatusAreNotMerged(t *testing.T) {
+	device := keys.Device("p", "l", "d")
+	line := func(at int64, hasValue bool, status string) *write {
+		var readings []backend.Reading
+		if hasValue {
+			readings = append(readings, backend.Reading{Device: device, Table: 1, Sensor: "n", Time: at})
+		}
+		if status != "" {
+			readings = append(readings, backend.Reading{Device: device, Table: 2, Sensor: "n.quality", Time: at, Detail: &backend.Detail{Text: status, IsText: true}})
+		}
+		w := held(t, 0, readings...)
+		w.terms.Statuses = []command.StatusTable{{Values: 1, Statuses: 2}}
+		return w
+	}
+	bad, bare, good, later, repeat := line(1, false, "Bad"), line(1, true, ""), line(1, true, "Good"), line(2, true, "Good"), line(2, true, "Good")
+	if got := byStatuses([]*write{bad, bare, later, good, repeat}); !reflect.DeepEqual(got, [][]*write{{bad, later, repeat}, {bare}, {good}}) {
+		t.Errorf("they form the groups %v", got)
+	}
+}

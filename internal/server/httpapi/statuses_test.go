@@ -79,6 +79,7 @@ func TestAValueIsNotSavedBesideAnotherLinesStatus(t *testing.T) {
 				{"mixed", "@ n=7 1\n@,quality=Good m=1 1", 400, "m 1 Good; " + refused},
 				{"together", "@,quality=Bad n=-1 1\n@ n=7 1", 400, refused},
 				{"two", "@,quality=Bad n=-1 1\n@,quality=Good n=7 1", 400, refused},
+				{"three", "@,quality=Bad n=-1 1\n@ n=7 1\n@,quality=Good n=8 1", 400, refused + "; n 8 conflict"},
 				{"twins", "@,quality=Bad n=-1 1", 204, "n -1 bad"},
 				{"twins", "@ n=7 1\n@,quality=Good n=8 1", 400, refused + "; n 8 conflict"},
 				{"field", `@,sensor=n value=-1,quality="Bad" 1`, 204, "n -1 bad"},
