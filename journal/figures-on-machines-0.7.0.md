@@ -1,0 +1,9 @@
+# 0.7.0 on separate machines
+
+## The questions
+
+1. What makes single seconds slow on the twelve four-core machines that the guide recommends, when a machine and then a zone is lost? 0.6.0's were never traced, and nodes on one machine lose no capacity and pay little for a packet.
+2. What is the burst in the first seconds of a zone's return? 90 one-core machines are the fewest that have shown it.
+3. After the changes, and beside 0.6.0 with the same client: how do the twelve do through each fault, three times?
+4. On the most one-core machines that can be had: does a first load of 1,024 posts at once finish, and where does the time go, calm and through each fault? Cold links and hundreds of servers exist only at that size.
+5. Do 108 four-core machines hold ten times the load through a zone's loss, now that the generator can judge that? One machine cannot generate it.
