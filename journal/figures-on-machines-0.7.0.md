@@ -7,3 +7,5 @@
 3. After the changes, and beside 0.6.0 with the same client: how do the twelve do through each fault, three times?
 4. On the most one-core machines that can be had: does a first load of 1,024 posts at once finish, and where does the time go, calm and through each fault? Cold links and hundreds of servers exist only at that size.
 5. Do 108 four-core machines hold ten times the load through a zone's loss, now that the generator can judge that? One machine cannot generate it.
+6. Do fewer bare acknowledgements, or rarer rounds of the clock, give one-core servers room? A packet costs a tenth as much on one machine. 90 machines can tell, with the variants taking turns.
+7. What do a jump and a zone's loss wait for far above Veltra's load? 54 four-core machines at five times have the work of the 108 at ten, for half the price.
