@@ -12,6 +12,7 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 - [What other range-sharded stores do, and what Shoal takes](00-prior-art.md)
 - [The baseline](baseline.md)
 - The figures of [0.1.0](figures-0.1.0.md), [0.2.0](figures-0.2.0.md), [0.4.0](figures-0.4.0.md) and [0.6.0](figures-0.6.0.md), also [on separate machines](figures-on-machines-0.6.0.md)
+- [0.7.0 on separate machines](figures-on-machines-0.7.0.md)
 - [Bottlenecks, in the order that they were found](bottlenecks.md)
 - [Where the time goes on many machines](where-the-time-goes.md), and [where the cores go on one](where-the-cores-go.md)
 - [What the fixes of 0.7.0 cost the main job](what-the-fixes-of-0.7.0-cost.md)
@@ -93,6 +94,7 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 - [Other clients than the load generator](other-clients.md)
 - [Three new plants, on tight cores](three-new-plants.md)
 - [As few threads as keep queues short](threads.md)
+- [Packets and threads on busy hosts](packets-and-threads.md)
 - [Saying where a slow statement waited](slow-statements.md)
 - [What stalls a small query on two cores](stalls.md)
 - [One memory budget, and a reserve of disk](memory-budget.md)

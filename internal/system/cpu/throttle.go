@@ -37,6 +37,8 @@ type probe struct {
 	// busy is the cores that were used since the last, and long how many more could do long work.
 	busy float64
 	long int
+	// held means that any thread may be kept from its core for long, with the goroutines that are queued on it.
+	held bool
 }
 
 func (t *throttle) note(p probe) {
@@ -47,6 +49,8 @@ func (t *throttle) note(p probe) {
 	}
 	wanted := max(int(math.Ceil(t.busy/mostBusy)), p.long+1, min(int(t.busy/loneBusy)+1, 2))
 	switch {
+	case p.held:
+		wanted = t.most
 	case p.late >= jammed:
 		wanted = max(wanted, 2*t.threads+1)
 	case t.queued > mostQueued:
@@ -62,19 +66,22 @@ func (t *throttle) note(p probe) {
 }
 
 // KeepThreadsFew runs the process on as few threads as keep queues short, and caps costly queries, for as long as
-// busy reports true. It asks once a second.
-func (s *Scheduler) KeepThreadsFew(ctx context.Context, busy func() bool) {
+// busy reports true. It keeps all threads while held reports that a host withholds their cores. It asks both once a second.
+func (s *Scheduler) KeepThreadsFew(ctx context.Context, busy, held func() bool) {
 	most := mostThreads()
 	t := throttle{threads: most, most: most, wantedAt: s.now()}
 	s.endCap()
 	defer s.endCap()
 	for ctx.Err() == nil && busy() {
-		last, used := s.now(), ProcessTime()
+		last, used, isHeld := s.now(), ProcessTime(), held()
 		for range time.Second / probeInterval {
 			began := s.now()
 			s.runtime.Sleep(probeInterval)
 			now, usedNow := s.now(), ProcessTime()
-			t.note(probe{now: now, late: now - began - probeInterval, busy: float64(usedNow-used) / float64(now-last), long: s.longDemand() + s.turnstile.demand() + s.line.demand()})
+			t.note(probe{
+				now: now, late: now - began - probeInterval, held: isHeld,
+				busy: float64(usedNow-used) / float64(now-last), long: s.longDemand() + s.turnstile.demand() + s.line.demand(),
+			})
 			s.noteProbe(now-began-probeInterval, now-last)
 			last, used = now, usedNow
 			LimitThreads(t.threads)

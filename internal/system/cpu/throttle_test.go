@@ -23,6 +23,8 @@ func TestThreadsComeAtOnceWithAQueueAndGoSlowlyWithoutOne(t *testing.T) {
 		{"a machine that others fill", 200 * time.Millisecond, probe{busy: 0.4, late: queued}, 8, 32},
 		{"a jam", 2 * probeInterval, probe{late: jammed}, 32, 32},
 		{"a moment's calm", keepFor / 2, probe{}, 32, 32},
+		{"a long calm", 5 * time.Second, probe{busy: 0.4}, 1, 1},
+		{"a host that holds cores", 5 * time.Second, probe{busy: 0.4, held: true}, 32, 32},
 	} {
 		for end := now + step.lasts; now < end; now += probeInterval {
 			step.seen.now = now
