@@ -55,6 +55,27 @@ type Backlog struct {
 	Unmigrated int
 }
 
+// presses reports whether clients wait for seals, or soon may.
+func (b *Backlog) presses() bool {
+	return b.Overdue > b.Limit/2 || len(b.Behind) > 0 || b.Unmigrated > 0
+}
+
+// Steps are up to hurry times as short while there is a backlog.
+const hurry = 10
+
+// pauseAfter returns how long to wait for the next measurement, if the one of this backlog took so long.
+func (b *Backlog) pauseAfter(took, step time.Duration) time.Duration {
+	// A measurement visits every column. Until the backlog presses, a step is up to measureRatio times as long as one.
+	const measureRatio = 200
+	switch {
+	case b.Overdue <= b.Limit/64:
+		return step
+	case b.presses():
+		return step / hurry
+	}
+	return min(max(measureRatio*took, step/hurry), step)
+}
+
 // Backlog returns the last that was measured.
 func (sl *sealer) Backlog() *Backlog { return sl.backlog.Load() }
 
@@ -66,8 +87,8 @@ type schedule map[topology.RangeID]*progress
 
 // sealRanges seals the led ranges as they come due, the fullest first, until ctx ends.
 func (sl *sealer) sealRanges(ctx context.Context) {
-	// Steps are hurry times as short while there is a backlog. Pauses after failures double, up to 1<<mostDoublings of those.
-	const hurry, mostDoublings = 10, 7
+	// Pauses after failures double, up to 1<<mostDoublings of the shortest steps.
+	const mostDoublings = 7
 	// After a bulk load all ranges are due at once. So a job that is not urgent waits for the others, unless they take over usualSteps.
 	const usualSteps = 5
 	type ending struct {
@@ -94,12 +115,11 @@ func (sl *sealer) sealRanges(ctx context.Context) {
 			}
 		case <-time.After(wait.UntilTick(pause)):
 		}
+		began := time.Now()
 		sl.measure(all)
 		backlog := all.backlog(sl.config.Memory.Share(overduePercent, maxOverdueBytes))
 		sl.backlog.Store(backlog)
-		if pause = step; backlog.Overdue > backlog.Limit/64 {
-			pause /= hurry
-		}
+		pause = backlog.pauseAfter(time.Since(began), step)
 		for _, job := range sl.dueJobs(all, backlog) {
 			if free == 0 || !job.urgent && all.hasJobSince(time.Now().Add(-usualSteps*step)) {
 				continue

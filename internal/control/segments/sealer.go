@@ -40,9 +40,7 @@ func newSealer(en *env, placer *placer) *sealer {
 // seal carries out a job. If that fails it gives up the cut, for which replicas would go on keeping stamps and blocks.
 func (sl *sealer) seal(ctx context.Context, job sealJob) error {
 	// What a backlog has left behind can wait for queries, until writers would soon be held back.
-	backlog := sl.Backlog()
-	pressed := backlog.Overdue > backlog.Limit/2 || len(backlog.Behind) > 0 || backlog.Unmigrated > 0
-	err := sl.cutAndSeal(ctx, job.led, job.span, job.bytes, job.urgent && pressed)
+	err := sl.cutAndSeal(ctx, job.led, job.span, job.bytes, job.urgent && sl.Backlog().presses())
 	if err != nil {
 		sl.uncut(ctx, job.led)
 	}

@@ -23,7 +23,8 @@ const (
 	quietFactor, quietPercent       = 8, 25
 	leastQuietBytes, mostQuietBytes = 16 << 20, 128 << 20
 	// With no core to spare, a collection delays queries, and is worth scarceRatio times as much memory.
-	scarceRatio = 2
+	// It may also have a part in scarceShare of the node's memory, since one that marks for over 1% of the time sets their p99.
+	scarceRatio, scarceShare = 2, 16
 	// leastHeapBytes is the size that Go assumes of any smaller heap.
 	leastHeapBytes = 4 << 20
 	// heapPercent of the node's memory is for Go. The rest is the program's text, Pebble's cache
@@ -89,7 +90,7 @@ func tuneCollector(ctx context.Context, memoryLimit func() int64) {
 		if now.cycles != collected.cycles {
 			collected = now
 		}
-		percent := slackPercent(now.live, c.recentBytes(now))
+		percent := slackPercent(now.live, c.recentBytes(now), uint64(c.limit), cpu.Cores())
 		// Near the memory limit, the goal is closer than it was asked to be.
 		allowed := max(now.goal-min(now.live, now.goal), now.live/100*minRoomPercent) / 2
 		room := int64(min(allowed, max(now.live, leastHeapBytes)/100*percent)) - int64(now.allocated-collected.allocated)
@@ -133,12 +134,12 @@ func (c *collector) tune(now heapSample, percent uint64) {
 }
 
 // slackPercent returns by how much the heap should grow between collections.
-func slackPercent(liveBytes, recentBytes uint64) uint64 {
-	ratio := uint64(1)
-	if cpu.Cores() <= collectorThreads {
-		ratio = scarceRatio
+func slackPercent(liveBytes, recentBytes, limitBytes uint64, cores int) uint64 {
+	ratio, least := uint64(1), uint64(leastQuietBytes)
+	if cores <= collectorThreads {
+		ratio, least = scarceRatio, max(least, limitBytes/scarceShare)
 	}
-	quiet := max(leastQuietBytes, ratio*min(liveBytes/100*quietPercent, mostQuietBytes))
+	quiet := max(least, ratio*min(liveBytes/100*quietPercent, mostQuietBytes))
 	slack := min(max(ratio*recentBytes, min(quietFactor*recentBytes, quiet)), maxSlackBytes)
 	return max(100*slack/max(liveBytes, leastHeapBytes), minPercent)
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"slices"
+	"sync"
 	"weak"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -128,9 +129,12 @@ type fileWriter struct {
 	// next is the place of the next chunk.
 	next chunkPlace
 
-	incrementer series.Incrementer
+	incrementer *series.Incrementer
 	increment   []byte
 }
+
+// incrementers keeps their memory, which may be many megabytes, while saves follow each other.
+var incrementers = sync.Pool{New: func() any { return new(series.Incrementer) }}
 
 // writeCheckpoint writes what an image has and the old checkpoint lacks to a new file, and syncs it.
 func (w *Folder) writeCheckpoint(m *Image, old checkpoint, pace, pause func()) (checkpoint, error) {
@@ -146,6 +150,8 @@ func (w *Folder) writeCheckpoint(m *Image, old checkpoint, pace, pause func()) (
 	// Writing back as it goes keeps the last sync short, and with it those of the Raft log.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: chunks.Bytes})
 	f := fileWriter{Folder: w, pace: pace, image: m, out: bufio.NewWriterSize(file, 64<<10), next: chunkPlace{file: c.file}}
+	f.incrementer = incrementers.Get().(*series.Incrementer)
+	defer incrementers.Put(f.incrementer)
 	for i := range m.groups {
 		g := &m.groups[i]
 		if saved, found := continued[g.id()]; found {

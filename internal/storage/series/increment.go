@@ -104,7 +104,8 @@ func (w *Incrementer) AppendIncrement(dst []byte, s Snapshot, earlier Progress, 
 	x, p := &w.increment, &pacer{pace: pace}
 	w.gatherReadings(s, earlier, p)
 	x.gatherStamps(s, earlier, oldest, p)
-	x.firstTimes, x.periods, x.scales, x.firstValues, x.gaps, x.changes = x.firstTimes[:0], x.periods[:0], x.scales[:0], x.firstValues[:0], x.gaps[:0], x.changes[:0]
+	x.firstTimes, x.periods, x.scales, x.firstValues = x.firstTimes[:0], x.periods[:0], x.scales[:0], x.firstValues[:0]
+	x.gaps, x.changes = slices.Grow(x.gaps[:0], len(x.times)), slices.Grow(x.changes[:0], len(x.times))
 	unit := block.TimeUnit(x.times)
 	for slot, count := range x.counts {
 		if count == 0 {
@@ -137,10 +138,24 @@ func (w *Incrementer) AppendIncrement(dst []byte, s Snapshot, earlier Progress, 
 	return dst
 }
 
+// mostReadingsAfter bounds those of an increment. Lists that grew to that step by step would leave four times their size as garbage.
+func (s Snapshot) mostReadingsAfter(earlier Progress) int {
+	most := s.filled
+	for slot := range Slot(len(s.archived)) {
+		known, blocks := earlier.of(slot), s.blocksOf(slot)
+		for i := len(blocks) - 1; i >= 0 && blocks[i].Last > known; i-- {
+			most += int(blocks[i].Count)
+		}
+	}
+	return most
+}
+
 func (w *Incrementer) gatherReadings(s Snapshot, earlier Progress, pacer *pacer) {
 	x := &w.increment
 	starts, used := w.groupBySlot(s.entries())
-	x.counts, x.logged, x.staying, x.times, x.values = x.counts[:0], x.logged[:0], x.staying[:0], x.times[:0], x.values[:0]
+	most := s.mostReadingsAfter(earlier)
+	x.counts, x.logged, x.staying = x.counts[:0], x.logged[:0], x.staying[:0]
+	x.times, x.values = slices.Grow(x.times[:0], most), slices.Grow(x.values[:0], most)
 	for slot := range Slot(max(used, len(s.archived))) {
 		known, blocks := earlier.of(slot), s.blocksOf(slot)
 		for i := range blocks {

@@ -126,6 +126,11 @@ func TestALargeIncrementYieldsAsItGoes(t *testing.T) {
 	if least := 4 * sensors * each / pacedReadings; yields < least {
 		t.Errorf("it yielded %d times, want at least %d", yields, least)
 	}
+	// Growing its long lists step by step would take over 80 more than the short ones do.
+	fresh := func() { new(Incrementer).AppendIncrement(increment[:0], column.Snapshot(), progress, 1, func() {}) }
+	if allocations := testing.AllocsPerRun(1, fresh); allocations > 110 {
+		t.Errorf("it made %v allocations", allocations)
+	}
 	in := wire.NewReader(whole)
 	restored, err := w.Extend(w.Read(&in, 0), [][]byte{increment}, 1)
 	if err != nil {

@@ -14,8 +14,9 @@ const (
 	allowedRise = 1.02
 	// A statement also waits for the others of its batch, so its wait counts for a part in lineRatio.
 	lineRatio = 4
-	// While statements wait for longLine, background tasks stand still. They do so for up to mostStill, which takes stillRatio times as long to regain.
-	longLine, mostStill, stillRatio = 16 * time.Millisecond, 5 * time.Second, 2
+	// While statements wait for longLine, or the collector marks on a node that has lately had queues, background tasks
+	// stand still. They do so for up to mostStill, which takes stillRatio times as long to regain.
+	longLine, mostStill, stillRatio = 8 * time.Millisecond, 5 * time.Second, 2
 	// readsInterval is how often the rate of reads is measured.
 	readsInterval = 250 * time.Millisecond
 )
@@ -92,7 +93,9 @@ const allowedCredit, longestDebt = 10 * time.Millisecond, time.Second
 func (a *Allowance) note(late, inLine, elapsed time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.still = inLine >= longLine && a.stood < mostStill; a.still {
+	// Marking takes a quarter of the cores. The allowance would take several probes to make room for that.
+	crowdedOut := elapsed > 0 && a.runtime.Collecting() && a.shareLocked(a.runtime.Now()) < mostAllowed
+	if a.still = (inLine >= longLine || crowdedOut) && a.stood < mostStill; a.still {
 		a.stood += elapsed
 	} else {
 		a.stood = max(a.stood-elapsed/stillRatio, 0)

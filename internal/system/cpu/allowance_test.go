@@ -138,3 +138,28 @@ func TestBackgroundWorkStandsStillOnlyForABurstOfStatements(t *testing.T) {
 		}
 	})
 }
+
+func TestBackgroundWorkGivesWayToTheCollectorOnlyOnANodeWithQueues(t *testing.T) {
+	for late, stands := range map[time.Duration]bool{0: false, queued: true} {
+		simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
+			runtime := newRuntime()
+			s := New(1, runtime)
+			var total atomic.Int64
+			tasks.Go(func() { spin(s.Background(ctx), &total) })
+			for _, marking := range []bool{false, true} {
+				runtime.marking.Store(marking)
+				total.Store(0)
+				for range 2 * time.Second / probeInterval {
+					for range 10 {
+						s.Allowance().NoteRead()
+					}
+					s.Allowance().note(late, 0, probeInterval)
+					time.Sleep(probeInterval)
+				}
+			}
+			if share := time.Duration(total.Load()).Seconds() / 2; share < leastAllowed/4 != stands {
+				t.Errorf("with probes %v late it got %.3f of the core", late, share)
+			}
+		})
+	}
+}

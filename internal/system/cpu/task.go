@@ -250,7 +250,7 @@ func (t *Task) takeTurn(indivisible bool) {
 	}
 	t.hasTurn = t.scheduler.exchange(t, t.worked-t.turnStart, next, indivisible)
 	now, length := t.scheduler.now(), turnLength
-	if next == background {
+	if next == background && (t.hurried || !t.scheduler.allowance.isStill()) {
 		length = t.scheduler.backgroundTurn(now, t.since)
 	}
 	if waited := now - t.since; waited >= turnLength/4 {
