@@ -163,3 +163,32 @@ func TestBackgroundWorkGivesWayToTheCollectorOnlyOnANodeWithQueues(t *testing.T)
 		})
 	}
 }
+
+func TestBackgroundWorkLeavesTheLastCoreToStatementsInLine(t *testing.T) {
+	for cores, givesWay := range map[int]bool{1: true, 64: false} {
+		simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
+			s := New(cores, newRuntime())
+			defer s.Line().Dismiss()
+			var total atomic.Int64
+			tasks.Go(func() { spin(s.Background(ctx), &total) })
+			var share float64
+			// The line first learns how long its jobs take.
+			for range 10 {
+				var running sync.WaitGroup
+				jobs := make([]*Job, 100)
+				for i := range jobs {
+					jobs[i] = &Job{Run: func() { time.Sleep(step); running.Done() }}
+				}
+				running.Add(len(jobs))
+				began, before := time.Now(), total.Load()
+				s.Line().Add(jobs, false)
+				running.Wait()
+				share = float64(total.Load()-before) / float64(time.Since(began))
+				time.Sleep(probeInterval)
+			}
+			if share < 0.25 != givesWay {
+				t.Errorf("of %d cores it got %.2f while statements waited", cores, share)
+			}
+		})
+	}
+}

@@ -41,10 +41,11 @@ func (t *Task) pay() time.Duration {
 	return t.scheduler.allowance.Spend(work)
 }
 
-// rest gives up a background task's core until the allowance has room for it.
+// rest gives up a background task's core until the allowance has room for it, and the statements that wait for that core have had it.
 func (t *Task) rest() {
-	rest := min(t.pay(), mostRest*max(t.worked-t.restedAt, turnLength), maxHold)
-	if rest < leastRest && !t.scheduler.allowance.isStill() || t.hurried {
+	inLine := t.scheduler.line.backlogOfAllCores()
+	rest := min(max(t.pay(), inLine), mostRest*max(t.worked-t.restedAt, turnLength), maxHold)
+	if rest < leastRest && inLine == 0 && !t.scheduler.allowance.isStill() || t.hurried {
 		return
 	}
 	t.release()

@@ -119,6 +119,16 @@ func (l *Line) Add(jobs []*Job, hurried bool) {
 // Backlog estimates how long it will take to begin all the jobs that wait.
 func (l *Line) Backlog() time.Duration { return time.Duration(l.backlog.Load()) }
 
+// backlogOfAllCores is Backlog if the runners leave no core free, and otherwise 0.
+func (l *Line) backlogOfAllCores() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.runners) < l.cores {
+		return 0
+	}
+	return l.Backlog()
+}
+
 // MeterNewcomer is for a loop that accepts clients. Logins do not wait in line, and each costs several queries. Clients that connect
 // again when a query is late would otherwise take all the cores, and so make every query late.
 func (l *Line) MeterNewcomer() {
