@@ -9,6 +9,7 @@ import (
 	"shoal/internal/clock"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/deadline"
+	"shoal/internal/router/peers"
 	"shoal/internal/router/protocol"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
@@ -190,7 +191,7 @@ func (d *direct) cheapest(r *Read, choice *Choice, except topology.NodeID, sprea
 		if fallback && !d.mayFallBack(r, entry.Range, member.Node) {
 			continue
 		}
-		if !r.Query.Heavy && !r.Query.Begun && seen.Congested(r.Now) && d.Peers.Full(member.Node, r.Now, work > 0 && work < cpu.CheapWork/2) {
+		if d.hasNoRoom(r, member.Node, &seen) {
 			choice.Full = member.Node
 			continue
 		}
@@ -215,6 +216,15 @@ func (d *direct) cheapest(r *Read, choice *Choice, except topology.NodeID, sprea
 			choice.Node, choice.Fallback, limit = member.Node, fallback, cost
 		}
 	}
+}
+
+// hasNoRoom reports whether a node's window holds a read back.
+func (v *View) hasNoRoom(r *Read, node topology.NodeID, seen *peers.Peer) bool {
+	if r.Query.Heavy || r.Query.Begun || !seen.Congested(r.Now) {
+		return false
+	}
+	work := v.Work(r.Query.Fragment).Get()
+	return v.Peers.Full(node, r.Now, work > 0 && work < cpu.CheapWork/2)
 }
 
 // oneOfMany reports whether the read is another node's, or this one is in a large cluster. Whatever such a

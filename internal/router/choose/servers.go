@@ -63,20 +63,22 @@ func (*servers) Cut(r *Read, spans []keys.Span) {
 }
 
 func (s *servers) Pick(r *Read) Choice {
-	choice := s.pick(r.Request, r.key(), !r.Query.Heavy)
+	choice := s.pick(r.Request, r.key(), r)
 	// The hedge allows for half the usual delay again, or for a wait for the stamp, but not for both.
 	choice.Timed, choice.Closing = !r.Query.Heavy, max(usualClosing-s.Peers.UsualDelay()/4, 0)
 	return choice
 }
 
 func (s *servers) PickLeader(r *Request, key keys.Key, _ directory.Entry) Choice {
-	return s.pick(r, key, false)
+	return s.pick(r, key, nil)
 }
 
 func (s *servers) order(key keys.Key) []topology.NodeID { return s.routes.of(s.routes.Servers, key) }
 
 // pick passes over a server whose link is not open yet, that another has lately outrun, or that has lately been unable to reach a range.
-func (s *servers) pick(r *Request, key keys.Key, light bool) Choice {
+// read is nil for a write.
+func (s *servers) pick(r *Request, key keys.Key, read *Read) Choice {
+	light := read != nil && !read.Query.Heavy
 	var quick, far, doubtful, shunned, full topology.NodeID
 	var quickCost time.Duration
 	considered := 0
@@ -90,7 +92,7 @@ func (s *servers) pick(r *Request, key keys.Key, light bool) Choice {
 		}
 		switch considered++; {
 		case r.Tried.has(server, key):
-		case light && s.Peers.Full(server, r.Now, false):
+		case light && s.hasNoRoom(read, server, &seen):
 			full = server
 		case seen.Shunned(r.Now):
 			shunned = cmp.Or(shunned, server)

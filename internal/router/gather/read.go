@@ -293,7 +293,7 @@ func (j *readJob) explain(answered *call, reply *protocol.ReadReply) {
 func (j *readJob) measure(answered *call, reply *protocol.ReadReply) {
 	delay := max(answered.heard-answered.sent-reply.Work, 0)
 	j.view.Peers.Answered(answered.node, peers.Outcome{
-		Sent: answered.sent, Ended: answered.heard, Delay: delay, Waited: min(reply.Waited, delay),
+		Sent: answered.sent, Ended: answered.heard, Delay: delay, Waited: min(reply.Waited, delay), Queued: min(reply.Waits[waits.Queue], delay),
 		Backlog: reply.Backlog, Busy: float64(reply.Busy) / math.MaxUint8,
 		// A node also refuses users who ask too much, and relays pass on others' refusals.
 		Refused: slices.ContainsFunc(reply.Refusals, isBusy) && reply.Backlog >= admission.MaxBacklog/2,

@@ -169,6 +169,8 @@ type Table struct {
 	networkDelay time.Duration
 	// stalledUntil is the end of this node's last stall.
 	stalledUntil time.Duration
+	// Some node's cheap reads are bounded by a window until congestedUntil.
+	congestedUntil time.Duration
 }
 
 // New returns the Table of a node that has seen nothing yet.
@@ -302,7 +304,11 @@ func (t *Table) Asked(node topology.NodeID, now time.Duration) time.Duration {
 func (t *Table) Answered(node topology.NodeID, read Outcome) {
 	seen := t.lock(node)
 	defer t.mutex.Unlock()
-	seen.window.adjust(read, seen.inFlight)
+	// What one window holds back goes to the next node, which need not then be overloaded for as long.
+	seen.window.adjust(read, seen.inFlight, read.Ended < t.congestedUntil && !read.Costly)
+	if !seen.window.costly {
+		t.congestedUntil = max(t.congestedUntil, seen.window.until)
+	}
 	seen.inFlight, seen.quietSince = seen.inFlight-1, read.Ended
 	seen.sample(read.Ended, read.Delay, read.Delay-read.Waited, read.Backlog)
 	t.sampleNetworkLocked(read.Delay - read.Waited)
