@@ -60,7 +60,7 @@ type Claim struct {
 	MostWork float64
 	// Bytes and Sensors are what the target needs room for.
 	Bytes, Sensors int64
-	// MeanWeight is the leader's. In a large cluster, others may not have heard of new data yet.
+	// MeanWeight is the weight up to which the target helps, and at least the leader's mean. In a large cluster, others may not have heard of new data yet.
 	MeanWeight float64
 	// TargetWeight is filled in by the heaviest node that would gain the load, for the
 	// source to compare with its own.

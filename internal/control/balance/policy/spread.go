@@ -20,6 +20,9 @@ const (
 	youngFor          = 10 * time.Second
 	// A node is overfull at overfullFactor times the mean weight and one more range.
 	overfullFactor = 1.5
+	// A node takes data while it is below the mean, or has under farLighter of the giver's. The mean also counts
+	// cells that can take none, such as those with a starved machine, so all the others may be above it.
+	farLighter = 0.75
 )
 
 // crowdedVoters returns the range's voters that are over their tolerance, where this
@@ -109,7 +112,7 @@ func (p *Planner) moveForWeight(now time.Duration, r *Range, c *Cluster) (Step, 
 	}
 	return Step{
 		Kind: Move, From: from.ID, To: to.ID, Companions: c.companions(r, to),
-		Claim: &Claim{Range: r.ID, Purpose: ForWeight, Work: r.share(), MostWork: c.mostWork(r, from), Weight: weight, MeanWeight: c.weight},
+		Claim: &Claim{Range: r.ID, Purpose: ForWeight, Work: r.share(), MostWork: c.mostWork(r, from), Weight: weight, MeanWeight: max(c.weight, farLighter*float64(from.Weight))},
 		Reason: fmt.Sprintf("size: node %d holds %d sensors in %d replicas, and node %d holds %d in %d",
 			from.ID, from.Sensors, from.Replicas, to.ID, to.Sensors, to.Replicas),
 	}, true

@@ -3,6 +3,7 @@ package simulator
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -99,5 +100,27 @@ func TestVotersLeaveAMachineThatIsStarvedForLongAndStayAway(t *testing.T) {
 	clear(s.Steps)
 	if s.Run(time.Minute, traffic); s.Nodes()[4].Replicas > 0 || len(s.Steps) > 0 {
 		t.Errorf("it has %d replicas left, and the last minute took %v", s.Nodes()[4].Replicas, s.Steps)
+	}
+}
+
+func TestDataIsEvenedOutAmongTheCellsThatCanTakeIt(t *testing.T) {
+	tier.Long(t)
+	for seed := range uint64(3) {
+		large := Fleet{Lines: 120, DevicesPerLine: 1500, SensorsPerDevice: 5, BytesPerSensor: 400}
+		s := New(Config{Seed: seed, Nodes: 36, Zones: 3, Fleet: large, Trace: tracer(t)})
+		traffic := Traffic{Stolen: map[topology.NodeID]float64{13: 0.5, 20: 0.5, 27: 0.5}}
+		s.CutLines()
+		s.Run(90*time.Second, traffic)
+		var weights []int64
+		for _, node := range s.Nodes() {
+			if node.Replicas > 0 {
+				weights = append(weights, node.Weight)
+			}
+		}
+		slices.Sort(weights)
+		t.Logf("seed %d: the weights are %v after %v", seed, weights, s.Steps)
+		if median, most := weights[len(weights)/2], weights[len(weights)-1]; 2*most > 3*median {
+			t.Errorf("with seed %d, a node has %d where most have %d", seed, most, median)
+		}
 	}
 }
