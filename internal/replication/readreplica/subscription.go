@@ -276,8 +276,11 @@ func (h *Host) handleEntry(f *feed, encoded []byte) {
 		h.giveUp(f, "restarts have lost what the copy had closed")
 		return
 	}
-	merged := e.Range.Span.End > f.head.Range.Span.End
-	h.extend(f, e, encoded)
+	merged, moved := e.Range.Span.End > f.head.Range.Span.End, e.Range != f.head.Range && e.Range.Span == f.head.Range.Span
+	if h.extend(f, e, encoded); moved {
+		// All three voters may be replaced within a second, and a new one keeps entries only from when it is asked to.
+		h.remindVoters(f)
+	}
 	e.Closed = f.head.Closed
 	c.queued, c.queuedBytes = append(c.queued, queuedEntry{e, len(encoded)}), c.queuedBytes+len(encoded)
 	if merged || c.queuedBytes > maxQueuedBytes {
@@ -396,10 +399,19 @@ func (h *Host) tickSubscription(f *feed) {
 	if h.now.Truncate(h.reportPause(f)) > c.reportedAt {
 		h.report(f, false)
 	}
-	if c.depth == 1 && h.now >= c.standbyAt {
-		c.standbyAt = (h.now + standbyInterval).Truncate(standbyInterval)
-		for _, voter := range votersExcept(f.head.Range, c.feeder) {
-			h.send(voter, message{kind: kindStandby, rangeID: f.id, urgent: c.stands})
-		}
+	if h.now >= c.standbyAt {
+		h.remindVoters(f)
+	}
+}
+
+// remindVoters has the other voters keep their entries for a read replica that a voter feeds.
+func (h *Host) remindVoters(f *feed) {
+	c := f.readReplica
+	if c.depth != 1 {
+		return
+	}
+	c.standbyAt = (h.now + standbyInterval).Truncate(standbyInterval)
+	for _, voter := range votersExcept(f.head.Range, c.feeder) {
+		h.send(voter, message{kind: kindStandby, rangeID: f.id, urgent: c.stands})
 	}
 }

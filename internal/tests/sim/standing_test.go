@@ -247,3 +247,23 @@ func TestACopyThatNobodyReadsGetsFewFramesAndItsFirstReaderWaitsLittle(t *testin
 		}
 	})
 }
+
+func TestStandingCopiesOutlastTheQuickMoveOfAllTheirVoters(t *testing.T) {
+	stageStanding(t, func(c *crowd) {
+		c.keepDoing(5*time.Millisecond, (&gateway{simulation: c.simulation, devices: []int{3, 4}}).step)
+		for _, voters := range [][]topology.NodeID{{7, 8, 9}, {10, 11, 12}, {13, 14, 15}, {1, 2, 3}, {7, 8, 9}, {10, 11, 12}} {
+			// Some server is fed by the voter that leaves last.
+			for i, feeder := range nodesOf(c.rangeOf(1).Range, true) {
+				server := c.node(topology.NodeID(4 + i)).server
+				server.usePlace(&place{feeders: []topology.NodeID{feeder}, every: 1})
+				server.readReplicas.DropCopies("it has another feeder")
+			}
+			c.clients.sleep(4100 * time.Millisecond)
+			before := c.snapshots()
+			c.place(1, voters...)
+			if c.clients.sleep(4 * time.Second); c.snapshots() > before {
+				t.Errorf("a move to %v loaded %d snapshots", voters, c.snapshots()-before)
+			}
+		}
+	})
+}
