@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/clock"
@@ -55,9 +56,13 @@ func (c *Client) askWithin(ctx context.Context, limit time.Duration, r request) 
 		hedgeAfter, first = writeHedgeAfter, &c.leader
 	}
 	hedgeAfter += time.Duration(len(c.View().Nodes)) * hedgePerNode
+	if c.asksOneAtATime(ctx) {
+		// The likeliest may be the one that is still silent.
+		hedgeAfter, first = limit, new(atomic.Uint32)
+	}
 	attempts := make(chan attempt)
 	var turn, silent []topology.NodeID // asked in this turn; asked and not heard from
-	inDoubt, turns := false, 0
+	inDoubt, heard, turns := false, false, 0
 	for hasAsked := false; ; hasAsked = true {
 		// A node that has stood still would otherwise hand a new leader what its client has given up.
 		if r.Command != nil && hasAsked && backend.IsGivenUp(ctx) {
@@ -77,9 +82,12 @@ func (c *Client) askWithin(ctx context.Context, limit time.Duration, r request) 
 			if a.err == nil && !a.reply.Declined {
 				return a.reply, nil
 			}
-			inDoubt = inDoubt || a.err != nil && !errors.Is(a.err, transport.ErrNotSent)
+			inDoubt, heard = inDoubt || a.err != nil && !errors.Is(a.err, transport.ErrNotSent), heard || a.err == nil
 		case <-time.After(pause):
 		case <-ctx.Done():
+			if !heard && time.Since(began) >= callTimeout {
+				c.unheard.Store(true)
+			}
 			if r.Command != nil && (inDoubt || len(silent) > 0) {
 				return reply{}, errUnknown
 			}
@@ -124,6 +132,7 @@ func (c *Client) attempt(ctx context.Context, node topology.NodeID, r request, a
 	answer, err := c.call(ctx, node, kind, r)
 	if err == nil {
 		c.leader.Store(uint32(answer.Leader))
+		c.unheard.Store(false)
 	}
 	if err == nil && !answer.Absent {
 		c.presentAt.Store(new(time.Now()))

@@ -56,6 +56,8 @@ type Client struct {
 	server atomic.Uint32
 	// presentAt is when a replica last answered as part of a majority.
 	presentAt atomic.Pointer[time.Time]
+	// unheard means that no replica has answered since a whole call went by.
+	unheard atomic.Bool
 
 	// saving is held while the View is written.
 	saving sync.Mutex

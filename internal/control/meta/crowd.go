@@ -1,8 +1,11 @@
 package meta
 
 import (
+	"context"
 	"math/rand/v2"
 	"time"
+
+	"shoal/internal/contract/backend"
 )
 
 // Every node has something for the meta range after a restart of all, if only its clients' logins. Their
@@ -24,4 +27,10 @@ func pauseAfter(failures, nodes int) time.Duration { return retryPause + crowdPa
 func crowdPause(doublings, nodes int) time.Duration {
 	mean := time.Duration(max(nodes-fewNodes, 0)) * pausePerNode << min(doublings, mostDoublings)
 	return mean/2 + rand.N(mean+1)
+}
+
+// asksOneAtATime reports whether a call that no client waits for should go unhedged. The nodes of a zone that is cut off
+// would otherwise each be dialling all the replicas, which would have all those handshakes to make as it returns.
+func (c *Client) asksOneAtATime(ctx context.Context) bool {
+	return c.unheard.Load() && len(c.View().Nodes) > fewNodes && backend.TimesheetOf(ctx) == nil
 }

@@ -147,11 +147,19 @@ func (en *env) leadsMeta() bool {
 }
 
 func eachUp(ctx context.Context, members []Member, call func(context.Context, topology.NodeID)) {
-	const atOnce = 32
+	eachUpApart(ctx, members, 0, call)
+}
+
+// eachUpApart is eachUp with a gap before each call but the first few.
+func eachUpApart(ctx context.Context, members []Member, gap time.Duration, call func(context.Context, topology.NodeID)) {
+	const atOnce, unpaced = 32, 16
 	var calling errgroup.Group
 	calling.SetLimit(atOnce)
-	for _, m := range members {
+	for i, m := range members {
 		if m.Up {
+			if gap > 0 && i >= unpaced {
+				wait.Sleep(ctx, gap)
+			}
 			calling.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, callTimeout)
 				defer cancel()

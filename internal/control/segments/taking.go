@@ -12,6 +12,7 @@ import (
 	"shoal/internal/clock"
 	"shoal/internal/network/transport"
 	"shoal/internal/storage/segment"
+	"shoal/internal/system/cpu"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
 )
@@ -120,6 +121,10 @@ func (cs *census) takeCensus(ctx context.Context, asker topology.NodeID) error {
 	return nil
 }
 
+// handshakeGap keeps a census to about half a core, as most of its calls need a new link. One follows each loss or return of a
+// zone, when the node is also needed as the meta range's leader, and often as a keeper.
+const handshakeGap = 5 * time.Millisecond
+
 func (cs *census) gatherReports(ctx context.Context, members []Member, stamp topology.Stamp) *tally {
 	var mu sync.Mutex
 	var report Report
@@ -128,7 +133,7 @@ func (cs *census) gatherReports(ctx context.Context, members []Member, stamp top
 		expected = len(last.files)
 	}
 	all := newTally(expected)
-	eachUp(ctx, members, func(ctx context.Context, node topology.NodeID) {
+	eachUpApart(ctx, members, handshakeGap/time.Duration(cpu.Cores()), func(ctx context.Context, node topology.NodeID) {
 		encoded, err := transport.CallValue[[]byte](ctx, cs.config.Transport, node, kindReport|transport.Bulk, stamp)
 		mu.Lock()
 		defer mu.Unlock()

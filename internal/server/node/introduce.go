@@ -38,12 +38,12 @@ func (n *Node) introduce(ctx context.Context, isNew bool) error {
 
 	var outcomes []error
 	pause := max(minIntroductionPause, time.Duration(len(n.meta.View().Nodes))*firstPausePerNode)
-	// In a crowd, the seeds are left to the nodes that need them.
-	inTouch := func() bool {
+	// Above some size, the seeds are left to the nodes that need them.
+	inTouch := func(size int) bool {
 		view := n.meta.View()
-		return len(view.Nodes) > roles.CrowdLimit && n.gossip.Hears() && !roles.Cluster{Live: n.gossip.Live(), Listed: len(view.Nodes), Keepers: view.Keepers}.CutOff()
+		return len(view.Nodes) > size && n.gossip.Hears() && !roles.Cluster{Live: n.gossip.Live(), Listed: len(view.Nodes), Keepers: view.Keepers}.CutOff()
 	}
-	if !isNew && wait.Sleep(ctx, rand.N(1+pause-minIntroductionPause)) && !inTouch() {
+	if !isNew && wait.Sleep(ctx, rand.N(1+pause-minIntroductionPause)) && !inTouch(roles.CrowdLimit) {
 		outcomes = n.greetSeeds(ctx)
 	}
 	if len(outcomes) > 0 && !slices.ContainsFunc(outcomes, func(err error) bool { return !errors.Is(err, transport.ErrWrongCluster) }) {
@@ -55,7 +55,7 @@ func (n *Node) introduce(ctx context.Context, isNew bool) error {
 	for wait.Sleep(ctx, pause/2+rand.N(pause/2)) {
 		view := n.meta.View()
 		recorded, _ := view.Node(n.ID())
-		if failed := n.transport.FailedDials(); failed > failedDials && !inTouch() || recorded.PeerAddress != n.peerPort.advertised || missed && pause < maxIntroductionPause {
+		if failed := n.transport.FailedDials(); failed > failedDials && !inTouch(roles.DirectLimit) || recorded.PeerAddress != n.peerPort.advertised || missed && pause < maxIntroductionPause {
 			failedDials, missed = failed, errors.Join(n.greetSeeds(ctx)...) != nil
 		}
 		pause = min(2*pause, max(maxIntroductionPause, time.Duration(len(view.Nodes))*introductionPausePerNode))

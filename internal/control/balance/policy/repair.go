@@ -139,6 +139,10 @@ func (p *Planner) moveForZones(now time.Duration, r *Range, c *Cluster) (Step, b
 	current := voters(r.Range)
 	atHome := c.atHome(r)
 	strays := slices.DeleteFunc(voters(r.Range), func(id topology.NodeID) bool { return atHome(c.node(id)) })
+	if r.ID == topology.MetaRange {
+		// Cells mean nothing to it, and a new leader has every node to call.
+		strays = without(voters(r.Range), []topology.NodeID{r.Leader})
+	}
 	for _, id := range slices.Concat(strays, without(voters(r.Range), strays)) {
 		if !c.crowdsZone(r, id) {
 			continue

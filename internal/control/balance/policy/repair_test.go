@@ -279,3 +279,11 @@ func TestAThirdVoterGoesToADiskThatHasNoSlackForIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMetaRangeKeepsItsLeaderAsItReturnsToAZone(t *testing.T) {
+	r := settledOn(1, 2, 3, 4, 5)
+	r.ID = topology.MetaRange
+	if step, _ := repairOf(r, NewCluster(nodesAt("a1 a2 a3 b1 b2 c1"), false)); step.Kind != Move || step.From == r.Leader || step.To != 6 {
+		t.Errorf("the step is %+v", step)
+	}
+}

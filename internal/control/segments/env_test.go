@@ -1,0 +1,27 @@
+package segments
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"shoal/internal/values/topology"
+)
+
+func TestOnlyALargeClusterIsCalledAtAPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for size, wanted := range map[int]time.Duration{16: 0, 216: time.Second} {
+			members, began := make([]Member, size), time.Now()
+			for i := range members {
+				members[i].Up = true
+			}
+			var called atomic.Int64
+			eachUpApart(t.Context(), members, handshakeGap, func(context.Context, topology.NodeID) { called.Add(1) })
+			if took := time.Since(began); took != wanted || int(called.Load()) != size {
+				t.Errorf("%d of %d nodes were called in %v", called.Load(), size, took)
+			}
+		}
+	})
+}
