@@ -88,6 +88,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Values were parted from their statuses](values-were-parted-from-their-statuses.md)
 - [Counts, shifts and areas were taken for doubts](counts-shifts-and-areas-were-taken-for-doubts.md)
 - [Deferred lines stopped all of MQTT's messages](deferred-lines-stopped-all-mqtt-messages.md)
+- [A long line was kept twice, and copied often](a-long-line-was-kept-twice.md)
 - [Kafka's keys and envelopes were guessed at](kafkas-keys-and-envelopes-were-guessed.md): P801, O807, O808
 - [A Kafka group lost records, or held them for ever](a-kafka-group-lost-or-held-records.md): O819, O804, O802, O803, O805, K845
 - [`shoal mqtt` forgot what earlier connections had shown](mqtt-forgot-across-connections.md): M803, M804, M807, M809, M805

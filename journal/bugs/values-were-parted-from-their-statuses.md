@@ -27,6 +27,14 @@ One newest time for a sensor and its statuses would end every read and hold in `
 **Cost.** Readings with a status such as `1`, `valid` or a product's grade are set aside from finalizing until the table lists it. Siemens' `qc` is now kept with a label, as in `3 (Good)`.
 At full memory, a device with over 4 MiB in one post waits as a whole for a new sensor of statuses.
 
+No cost in time showed above the noise of a shared machine. These are the medians of 100 posts to one node, in ms, in three alternate runs. Windows were not timed.
+
+| Post | 20 readings before | after | 2,000 before | after |
+| --- | --- | --- | --- | --- |
+| No statuses | 2.7 to 5.6 | 2.7 to 6.9 | 4.4 to 9.4 | 3.1 to 7.2 |
+| Tagged `Good` | 3.1 to 5.6 | 2.7 to 4.0 | 4.9 to 10.0 | 4.0 to 7.5 |
+| The same, with one `Bad` line | 14 to 20 | 14 to 20 | 20 to 24 | 14 to 27 |
+
 **Left.** In a table that stores late readings, an untagged value and a `Bad` line of the same microsecond can still both be saved if their posts overlap and one is late: 11 and 15 of about 300 values in those random posts.
 Having a backfill heed as a live write does cannot work: every value that is older than the newest status would be held in each round, for ever. The command must say up to which time its writer has checked each partner, which is a further list in it and a further read.
 `TestABackfillIsHeldIfAStatusHasTakenItsTimeSinceItsCheck` is expected to fail.
