@@ -19,6 +19,7 @@ Times only rise with what a reader knows, so a reader that starts at the root fi
 | **Look back with a second client, once a record needs it** | Chosen |
 
 **Cost.** A member reads about 10,000 records again for each partition that has readings with no time, or 100,000 after a commit that names no root. A status with no value and no time now has a receipt too.
+`BenchmarkConsumer/untimed` on three crowded cores, in thousands of readings a second, in three alternate runs: with one in a record 35 to 37 before and 29 to 49 after, and with ten 45 to 87 before and 70 to 98 after.
 
 **Left.** If the broker has deleted or compacted the record that moved a reading on, a rewind gives that reading the formula's time. It is then rejected, or doubled in a table that stores late readings, as a rewind into any millisecond could in 0.6.0.
 So can a rewind by hand into the midst of over 100,000 offsets in which one sensor had more than a reading for each microsecond. The bytes that decided the time are gone from the broker, so only the cluster could tell, as in the first option.

@@ -18,6 +18,7 @@ Without a recent answer it sends the stamp of the last one. A message that the b
 | **Send it unless the broker has just answered** | Chosen |
 
 **Cost.** While a connector has deferred lines, or in a post that is tried again, a reading that is published again after its deletion is rejected as `late`.
+`BenchmarkSubscriber/json/1` on three crowded cores took 10,100 to 19,100 messages a second before, and 10,600 to 20,800 after, in three alternate runs.
 
 **Left.** `TRUNCATE` leaves no trace in a range, so it is not guarded. Nor is a first try whose session is taken, saved and deleted before a node begins it, which the broker's answer and the deadline bound to about 5 s.
 

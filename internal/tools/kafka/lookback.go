@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -41,8 +42,8 @@ func (r *reader) lookBack(ctx context.Context, decoded []arrival) error {
 		return err
 	}
 	defer client.Close()
-	for len(due) > 0 {
-		waiting, stop := context.WithTimeout(ctx, sessionTimeout)
+	for heardAt := time.Now(); len(due) > 0; {
+		waiting, stop := context.WithDeadline(ctx, heardAt.Add(sessionTimeout))
 		fetches := client.PollRecords(waiting, pollRecords)
 		isSilent := fetches.NumRecords() == 0 && waiting.Err() != nil
 		if stop(); isSilent {
@@ -53,6 +54,9 @@ func (r *reader) lookBack(ctx context.Context, decoded []arrival) error {
 				delete(due, p.partitionID)
 				client.RemoveConsumePartitions(byTopic([]*partition{p}))
 			}
+		}
+		if fetches.NumRecords() > 0 {
+			heardAt = time.Now()
 		}
 	}
 	return nil

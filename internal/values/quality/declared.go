@@ -34,7 +34,7 @@ func areSame(status, other string) bool {
 // GoodList is the text of the option good_statuses: statuses with commas between them.
 type GoodList string
 
-// AnyUnknown, as a GoodList, stands for every status that the rule does not understand.
+// AnyUnknown stands for every status that the rule does not understand.
 const AnyUnknown GoodList = "*"
 
 // Has reports whether it names a status. A blank one is always good.
@@ -74,5 +74,6 @@ func isSaidInWords(status string) bool {
 	if label == "" {
 		label = code
 	}
-	return strings.EqualFold(label, "true") || goodStart.MatchString(label) || Unstated.IsBad(label)
+	// Good is understood wherever Bad would be, as in OPC_QUALITY_GOOD.
+	return strings.EqualFold(label, "true") || goodStart.MatchString(label) || Unstated.IsBad(label) || Unstated.IsBad(goodName.ReplaceAllString(label, "Bad"))
 }

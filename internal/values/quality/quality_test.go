@@ -51,3 +51,14 @@ func TestACodeWithItsTopBitSetIsBadWithOrWithoutASign(t *testing.T) {
 		}
 	}
 }
+
+func TestGoodIsUnderstoodWhereverBadWouldBe(t *testing.T) {
+	for status, want := range map[string]bool{
+		"OPC_QUALITY_GOOD": true, "StatusCodes.Good": true, "StatusGood": true, "StatusCode(Good)": true, "StatusUncertainSubNormal": true, "Quality: Good": true,
+		"Not good": false, "Ungültig": false, "1": false, "NoGood": false,
+	} {
+		if got := Unstated.Understands(status); got != want {
+			t.Errorf("%q is understood: %v", status, got)
+		}
+	}
+}
