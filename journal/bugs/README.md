@@ -27,6 +27,9 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A feed's position skipped changes, or ended for no reason](a-feeds-position-was-not-safe.md): K807, R804, R805, D819, T801, H808, U807, P809, O817
 - [A failing view read as all quiet](a-failing-view-read-as-all-quiet.md): U803, P806, P807, D815, L805
 - [Three fixes of commits and views refused plain use](three-fixes-of-commits-refused-plain-use.md)
+- [A DELETE of readings outlasted its advisory lock](a-deletion-outlasted-its-advisory-lock.md)
+- [Three fixes waited for finalizing, and left their bugs until then](fixes-waited-for-finalizing-needlessly.md)
+- [A held-back request with no deadline cannot be told from a new one (open)](a-held-back-request-cannot-be-told-from-a-new-one.md)
 
 ## Definitions and access
 
@@ -41,6 +44,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Three statements took a name wrongly](three-statements-took-the-wrong-name.md)
 - [An old view disagreed with its text, and finalizing moved another's shifts](an-old-view-disagreed-with-its-text.md)
 - [What an operator was not told, and a stranger was](what-an-operator-was-not-told.md)
+- [A limited user held any advisory lock, and an UPDATE left no trace](a-limited-user-held-any-advisory-lock.md)
 
 ## Replication and recovery
 
@@ -49,6 +53,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A trusted anchor did nothing before ranges had lives](a-trusted-anchor-did-nothing-before-ranges-had-lives.md)
 - [A recovery lost the old rows of a rewritten table](a-recovery-lost-the-old-rows-of-a-rewritten-table.md)
 - [A false vouch lost writes in silence](a-false-vouch-lost-writes-in-silence.md)
+- [Giving up the holder of another history left its index entries missing](giving-up-a-history-left-its-indexes.md)
 - [Before ranges had lives, a removed voter cleared a suspect](a-removed-voter-cleared-a-suspect.md)
 - [An upgrade with two histories stopped the cluster, or freed one's tables](an-upgrade-with-two-histories-stopped-or-freed-one.md)
 - [A following backup missed the history that a recovery gave up](a-follower-missed-history-that-was-given-up.md)

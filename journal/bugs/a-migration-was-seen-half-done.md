@@ -16,7 +16,7 @@ The first version kept the migration's own default. A reviewer dropped that afte
 | Wait for any pending commit | Queries would wait up to 15 s for a dead node, even if it had committed nothing |
 | Ask for the verdict by a write that must fail, as sequences are read | Dashboards would abort the commit whose intent they met |
 | Plan against the pending definitions | A third kind of catalog, which writes and caches would have to know |
-| **A receipt that a query can read** | Chosen. It is one more row, from cluster version 8. Until finalizing, a commit is seen as before |
+| **A receipt that a query can read** | Chosen. It is one more row, at first from cluster version 8 and [now at every version](fixes-waited-for-finalizing-needlessly.md) |
 
 The receipts first lay among the sequences' counters and the verdicts, whose keys are not their columns. From 128 rows a cached scan searches by the columns, and so missed them: a reviewer saw the bug again from a cluster's 64th migration. They now have a table of their own.
 

@@ -14,4 +14,8 @@ An origin with a cast to `timestamptz`, or another spelling of an offset, means 
 
 **What stays.** A roll-up with frozen parts keeps its buckets. A part cannot be cut at another day, and its readings are gone. Each of its rows is right for the bucket that it names.
 
-**Tests.** `TestAnOldViewOfMonthsComesToAgreeWithItsAuthorsText`, `TestFinalizingMovesNoShiftsOfAnOldViewAndNoFrozenMonths`.
+**The text of what stays.** Such a roll-up, and a view of other widths with a `timestamp` or `date` origin, still had a text that gave other rows. Finalizing and restoring now write the origin as it takes effect: the first of its month, or a cast to `timestamptz`.
+The roll-up goes on using the old function, which gives the same for both texts, so no row can move. Refusing to read it was the other way, and would have shut away the only copy of its buckets. A width, or a roll-up's origin, that is no literal is left as it is.
+An origin of months that was written in another zone than its buckets is stored with the same bytes as one that was not, so no program can tell what its author wrote. That view agrees with its stored text.
+
+**Tests.** `TestAnOldViewThatKeepsItsBucketsAgreesWithItsStoredText`, `TestAnOldViewOfMonthsComesToAgreeWithItsAuthorsText`, `TestFinalizingMovesNoShiftsOfAnOldViewAndNoFrozenMonths`.
