@@ -16,6 +16,7 @@ Only the sender can tell them apart, which is what a deadline does. The same hol
 | The tombstone keeps a digest | A post has any part of the deleted readings, so it takes one for each reading. That is as large as the readings, and gives away values that are meant to be gone |
 | The router reads the deleted values at one replica, and sends again with no guard | It is sound, but works only until those are blanked, sealed away or reclaimed, and only for sensors of which no value is as before. The same refill would work one time and not the next. It is the one to build if blanking is put off for ten minutes |
 
-**What is mended.** The reply told such a sender to store late readings, which does not help. It now says that the reading was deleted, and to send a deadline. The read that sorts skipped readings also asks for their sensors' newest, for a post with no deadline. A post with nothing skipped is as before.
+**What is mended.** The reply told such a sender to store late readings, which does not help. It now says that the reading was deleted, and to send a deadline. That takes a second read, if a post with no deadline has a late reading. Any other post is as before.
+At first the one read that sorts skipped readings asked for that too. Sending 5,000 readings again then took 38, 54 and 38 ms, against 53, 34 and 26, and 2.5 to 3.3 times their first post, against 2.2 to 2.5 (a shared machine).
 
 **Tests.** `TestAPostWithNoDeadlineBringsNoDeletedReadingBack`. `TestAPostWithNoDeadlineBringsNoTruncatedReadingBack` and `TestAPostWithNoDeadlinePutsAnotherValueWhereOneWasJustDeleted` are expected to fail.

@@ -14,6 +14,8 @@ The wrong guess behind all three was that anything newly stored needs cluster ve
 The fourth node then went back, and 0.6.0 recovered the cluster from one node and made a table. It frees only ids that its catalog has issued, so it keeps the receipts.
 Three runs with their data on a shared and busy disk ended early with `40003`, when single commits took up to a second. The figure is from a run in memory.
 
+**A wrong first fix.** The recovery read the events from any replica of the meta range. In 2 of 30 runs on crowded cores that was the survivor, which had yet to catch up, and the plan named nothing. It now reads them after a command of its own.
+
 **Not chosen.**
 
 - Refusing a migration or a rewrite until finalizing. The days before finalizing are for trying one's programs.

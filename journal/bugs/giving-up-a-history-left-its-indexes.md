@@ -2,7 +2,7 @@
 
 **Found by** a model that read the code of `shoal drain`.
 
-**How it showed.** One range went on without an index entry after a false vouch, and another kept the row. Once the holder was drained, a duplicate of that unique value was accepted. `shoal recover --lost` did the same, as it had no range to restart.
+**How it showed.** One range went on without an index entry after a false vouch, and another kept the row. Once the holder was drained, a duplicate of that unique value was accepted. `shoal recover --lost` did the same, as it had no range to restart. Five processes showed the drain on the program before the fix, and refused the duplicate after it.
 
 No earlier run had reached it, because on three nodes the holder's return also tells the rolled-back node what it is. The range then has no majority, and the recovery that it needs empties the indexes. It takes a range that has replaced the holder before that returns.
 

@@ -274,6 +274,12 @@ func (c *Client) Events(ctx context.Context, log backend.Log) ([]backend.Event, 
 	return answer.Events, err
 }
 
+// CurrentEvents is Events of backend.ClusterEvents, and lacks none that was stored before the call. It needs the meta range's majority.
+func (c *Client) CurrentEvents(ctx context.Context) ([]backend.Event, error) {
+	answer, err := c.askWithin(ctx, callTimeout, request{Events: true, Current: true})
+	return answer.Events, err
+}
+
 // AllocateRangeIDs reserves n consecutive range ids, and returns the first.
 func (c *Client) AllocateRangeIDs(ctx context.Context, n int) (topology.RangeID, error) {
 	result, err := c.run(ctx, command{AllocateRanges: n})

@@ -45,6 +45,8 @@ type request struct {
 	Log      backend.Log
 	// CatalogVersion, unless it is 0, asks for that version of the catalog, if the node has kept it.
 	CatalogVersion uint64
+	// Current asks for all the Events that have been stored. Release 0.6.0 passes over it.
+	Current bool
 }
 
 type reply struct {
@@ -95,7 +97,7 @@ func answerRequest(ctx context.Context, local *state, log Log, r request) (reply
 			return reply{Declined: true}, nil
 		}
 		return reply{Outcome: result}, err
-	case r.Events && r.Log == backend.AuditedChanges:
+	case r.Events && (r.Current || r.Log == backend.AuditedChanges):
 		// Once it has applied a command of its own, the replica has every entry that was stored before.
 		_, err := log.Append(ctx, encodeCommand(command{}))
 		if errors.Is(err, ErrRefused) {

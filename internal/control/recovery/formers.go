@@ -43,8 +43,12 @@ func (k KeptRows) String() string {
 }
 
 // readRewrites returns the reasons of the events that keep the rewrites from before cluster version 8.
+// While the meta range has no majority, it returns an error, and those that some replica has.
 func (s service) readRewrites(ctx context.Context) (reasons []string, _ error) {
-	events, err := s.meta.Events(ctx, backend.ClusterEvents)
+	events, err := s.meta.CurrentEvents(ctx)
+	if err != nil {
+		events, _ = s.meta.Events(ctx, backend.ClusterEvents)
+	}
 	for _, event := range events {
 		if event.Kind == catalog.EventRewrite {
 			reasons = append(reasons, event.Reason)

@@ -35,7 +35,7 @@ func NoteHolders(client *meta.Client) func(topology.RangeID, topology.NodeID) {
 
 // holders returns the nodes with another history that nobody has chosen or given up yet.
 func (s service) holders(ctx context.Context) (nodes []topology.NodeID, _ error) {
-	events, err := s.meta.Events(ctx, backend.ClusterEvents)
+	events, err := s.meta.CurrentEvents(ctx)
 	for _, event := range events {
 		switch event.Kind {
 		case eventTwoHistories:
@@ -63,10 +63,15 @@ func (s service) choosesHistory(ctx context.Context, plan *Plan) (bool, error) {
 
 // endHistories follows the removals and revivals that are done. It does nothing unless those have chosen a history.
 func (s service) endHistories(ctx context.Context, done *Plan) error {
-	if chose, err := s.choosesHistory(ctx, done); !chose {
+	var chose bool
+	err := untilSettled(ctx, func() (err error) {
+		chose, err = s.choosesHistory(ctx, done)
+		return err
+	})
+	if !chose {
 		return err
 	}
-	err := s.announce(ctx, func(c *catalog.Catalog) {
+	err = s.announce(ctx, func(c *catalog.Catalog) {
 		c.LoseIndexes()
 		s.endPositions(c)
 		unfill(c)

@@ -170,7 +170,7 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 		}
 	}
 	if !order.Apply {
-		// A plan is also shown if no replica of the meta range answers.
+		// A plan is also shown without the meta range.
 		s.rewrites, _ = s.readRewrites(ctx)
 	}
 	found, err := s.survey(ctx, order.Lost)
@@ -312,7 +312,11 @@ func (s service) spreadView(ctx context.Context) error {
 // it into ranges that need reviving too, or merge it with one that then does not.
 // Two surveys must agree on a range, since one that falls within a split sees pieces that only seem to lack a majority.
 func (s service) reviveData(ctx context.Context, lost []topology.NodeID, done *Plan) (err error) {
-	if s.rewrites, err = s.readRewrites(ctx); err != nil {
+	err = untilSettled(ctx, func() (err error) {
+		s.rewrites, err = s.readRewrites(ctx)
+		return err
+	})
+	if err != nil {
 		return fmt.Errorf("looking for tables that were stored again: %w", err)
 	}
 	var earlier, lockedEarlier []Copy

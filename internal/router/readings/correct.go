@@ -311,10 +311,12 @@ func (d *deletions) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int
 }
 
 func (d *deletions) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
-	if result.Status == command.Conflicted {
+	switch result.Status {
+	case command.Conflicted:
 		return errFlattened
-	} else if result.Status == command.Expired {
+	case command.Expired:
 		return errLeaseEnded
+	default:
 	}
 	sent := tombstonesIn(d.Sensors, covered)
 	for _, position := range result.Held {

@@ -61,14 +61,14 @@ func (v verdict) isLate(storesLate bool) bool {
 // something as new by the highest stamp, so no ordinary write changes what it holds at their times.
 func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, rejected []rejectedReading) (repeats []backend.Reading, _ []rejectedReading, _ error) {
 	slices.SortFunc(skipped, compareForAppend)
-	var terms command.Terms
-	if s.guard().Arrived != 0 {
-		// That tells the readings which only their guard has kept out.
-		terms.Checked = s.highest
+	verdicts, err := s.compare(ctx, command.Terms{}, skipped)
+	seeksCopies := s.guard().Arrived != 0 && slices.Contains(verdicts, vacant)
+	if seeksCopies {
+		// This tells the readings which only their guard has kept out. A post that is sent again is spared it.
+		verdicts, err = s.compare(ctx, command.Terms{Checked: s.highest}, skipped)
 	}
-	verdicts, err := s.compare(ctx, terms, skipped)
 	for i, v := range verdicts {
-		if v == vacant && terms.Checked != 0 {
+		if v == vacant && seeksCopies {
 			backend.Reject(&skipped[i], backend.RejectedLate, mayBeCopy)
 		}
 		if v == sameValue {
