@@ -49,14 +49,15 @@ func (*batch) Texts(_ catalog.TableID, _ int, _ int32, codes []float64, dst []st
 	return dst, nil
 }
 
-// isBehindStatuses reports whether a Heeding Write must leave the current run's device alone.
+// isBehindStatuses reports whether a Heeding Write must leave the current run's device alone, for a value behind its statuses or the other way round.
 func (r *storedRange) isBehindStatuses(e *command.Envelope, runs *command.Runs) bool {
-	if !slices.Contains(e.Statuses, command.StatusTable{Values: runs.Sensors[runs.Sensor].Table, Statuses: statusTable}) {
+	if !slices.Contains(e.Statuses, command.StatusTable{Values: correctedTable, Statuses: statusTable}) {
 		return false
 	}
-	_, lastValue := r.sensorOfRun(runs).newest()
-	_, lastStatus := r.contents[deviceNumber(keys.Key(runs.Device))].statuses.newest()
-	return slices.ContainsFunc(runs.Times, func(time int64) bool { return time > lastValue && time <= lastStatus })
+	partner := map[catalog.TableID]catalog.TableID{correctedTable: statusTable, statusTable: correctedTable}[runs.Sensors[runs.Sensor].Table]
+	_, own := r.sensorOfRun(runs).newest()
+	_, other := r.contents[deviceNumber(keys.Key(runs.Device))].sensorOf(partner).newest()
+	return slices.ContainsFunc(runs.Times, func(time int64) bool { return time > own && time <= other })
 }
 
 // poster is a corrector that sends lines with a good status, a bad one or none.
