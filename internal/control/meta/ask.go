@@ -26,6 +26,8 @@ const (
 	writeHedgeAfter = 250 * time.Millisecond
 	// In a large cluster a replica is more often slow because everyone is asking at once.
 	hedgePerNode = 200 * time.Microsecond
+	// never outlasts any call, whose limit leaves this process's pauses out.
+	never = 24 * time.Hour
 )
 
 var (
@@ -58,7 +60,7 @@ func (c *Client) askWithin(ctx context.Context, limit time.Duration, r request) 
 	hedgeAfter += time.Duration(len(c.View().Nodes)) * hedgePerNode
 	if c.asksOneAtATime(ctx) {
 		// The likeliest may be the one that is still silent.
-		hedgeAfter, first = limit, new(atomic.Uint32)
+		hedgeAfter, first = never, new(atomic.Uint32)
 	}
 	attempts := make(chan attempt)
 	var turn, silent []topology.NodeID // asked in this turn; asked and not heard from
