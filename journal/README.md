@@ -70,6 +70,7 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 - [Standing copies, zones and a placement that rests](standing-copies.md)
 - [Runs on many machines](many-machines.md)
 - [What a zone's loss cost 492 machines](zone-loss-traced.md)
+- [A zone's return](a-zones-return.md)
 - [Trying an operator's work](review-operating.md)
 - [Packing data on a pool of nodes](placement.md)
 - [Hubs and copies on small machines](small-machines.md)

@@ -1,6 +1,6 @@
 # Standing copies, zones and a placement that rests
 
-> **Partly replaced.** The hubs' copies are gone. [Servers](servers.md) now keep standing copies of their shares, and [are fed otherwise](feeding-servers.md).
+> **Partly replaced.** The hubs' copies are gone. [Servers](servers.md) now keep standing copies of their shares, and [are fed otherwise](feeding-servers.md). Who is asked while they load, and after a cut, [has changed since 0.6.0](a-zones-return.md).
 
 ## The problem
 

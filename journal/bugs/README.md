@@ -65,6 +65,10 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [The search of 3,000 seeds filled whatever memory it had](the-search-of-seeds-filled-its-memory.md)
 - [A returned zone is ready while the meta range still needs another (open)](a-zone-was-ready-during-a-move.md)
 
+## Zones
+
+- [A returned zone's servers took no work](a-returned-zones-servers-took-no-work.md): G803
+
 ## The benchmark
 
 - [The benchmark reported a sound store as failing](the-benchmark-reported-a-sound-store-as-failing.md): G801

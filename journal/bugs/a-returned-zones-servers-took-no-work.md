@@ -1,0 +1,14 @@
+# A returned zone's servers took no work
+
+**Found by** a model that tested 0.6.0 (G803). Runs on separate machines had shown the false deaths, and the refusals while copies load.
+
+**How it showed.** From 6 to 16 s after a zone's return, its servers routed 7% of the requests in place of a third. A new leader of the meta range in that zone recorded sound nodes as dead.
+
+**Cause.** A team was passed over until half its servers had nearly all their copies, though one range had most of the reads. A node that had been cut off counted others' silence from the cut.
+
+**Fix.** A team always takes its own zone's requests, and loads what is read at once. When the first of many nodes that fell silent together returns, the silence of the rest counts anew. [A zone's return](../a-zones-return.md) has the options and figures.
+
+**Cost.** A server that lacks a cool range passes its reads on, which is one more hop. If only part of a lost zone returns, the repair of the rest waits up to `--dead-after` more, once.
+
+**Tests.** `TestQuietNodesKeepTheirServersWhoeverHasLoaded`, `TestAServerThatRestsLoadsOnlyWhatIsReadAndThroughItsFeeder`, `TestNoServerLoadsFromAVoterThatIsOutOfTouch`, `TestVotersAreSparedTheReadsOfOtherSharesServersWhileAShareLoads`,
+`TestNeitherSideOfAPartitionTakesTheOtherForDeadOnceSomeOfThatHasReturned`, `TestAZoneWhoseNodesAreHeardOfOneByOneKeepsItsTeam`.
