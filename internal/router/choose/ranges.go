@@ -73,7 +73,7 @@ type pacer struct {
 func (p *pacer) admit(now, lateAfter time.Duration, held bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	switch late := p.owedSince != 0 && now-p.owedSince > lateAfter; {
+	switch late := p.isLateLocked(now, lateAfter); {
 	case now-p.sentAt >= lateGap || (!late && !held):
 	case late || p.credit == 0:
 		return false
@@ -82,6 +82,16 @@ func (p *pacer) admit(now, lateAfter time.Duration, held bool) bool {
 	}
 	p.owedSince, p.sentAt = cmp.Or(p.owedSince, now), now
 	return true
+}
+
+func (p *pacer) isLate(now, lateAfter time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isLateLocked(now, lateAfter)
+}
+
+func (p *pacer) isLateLocked(now, lateAfter time.Duration) bool {
+	return p.owedSince != 0 && now-p.owedSince > lateAfter
 }
 
 func (p *pacer) answeredQuickly() {

@@ -33,6 +33,8 @@ type Routes struct {
 	// Keeps says which shares the node keeps copies of, and Crowd is how many nodes of the cluster do so for each.
 	Keeps func(share int) bool
 	Crowd int
+	// AllServers counts those of all shares and zones, if they keep copies.
+	AllServers int
 }
 
 // of returns a key's list, of Servers or Holders.

@@ -66,6 +66,7 @@ func New(config Config) *View {
 // UseRoutes replaces the node's routes. It returns the servers whose links should be open.
 func (v *View) UseRoutes(routes Routes) (links []topology.NodeID) {
 	v.Peers.Budget.Frugal.Store(routes.Servers != nil)
+	v.Peers.Budget.Crowd.Store(int64(routes.AllServers))
 	v.servers.Store(&servers{v, routes})
 	used := routes.Servers
 	if used == nil {

@@ -13,6 +13,8 @@ const (
 	// node can still make some repeats, and a busy one cannot save up for a storm.
 	restingBalance, frugalBalance = 120, 12
 	budgetMemory                  = 2 * time.Second
+	// More than fullCrowd servers share the resting level of that many, down to crowdBalance each. Their repeats all meet at the same few nodes.
+	fullCrowd, crowdBalance = 50, 40
 	// probeReserve is the part of the balance that only probes may use, since one probe can
 	// end the trouble of many requests.
 	probeReserve = 3
@@ -32,6 +34,8 @@ const (
 type Budget struct {
 	// Frugal lowers the resting level, for one of many nodes that each have few others to watch.
 	Frugal atomic.Bool
+	// Crowd is the number of the cluster's servers with copies, if any.
+	Crowd atomic.Int64
 	// Spent counts the repeats of each kind, and Denied those that were put off.
 	Spent  [Probe + 1]atomic.Uint64
 	Denied atomic.Uint64
@@ -62,6 +66,8 @@ func (b *Budget) Spend(kind Repeat, now time.Duration) bool {
 	resting, reserve := float64(restingBalance), float64(probeReserve)
 	if b.Frugal.Load() {
 		resting = frugalBalance
+	} else if crowd := b.Crowd.Load(); crowd > fullCrowd {
+		resting = max(resting*fullCrowd/float64(crowd), crowdBalance)
 	}
 	if kind == Probe {
 		reserve = 0

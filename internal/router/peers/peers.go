@@ -137,6 +137,11 @@ func (p Peer) ProbeDue(now time.Duration) bool {
 	return p.probedAt == 0 || now-p.probedAt >= min(max(minProbeGap, (p.probedAt-cmp.Or(p.probedSince, p.probedAt))/2, 4*p.RoundTrip(now)), maxProbeGap)
 }
 
+// ProbedWithin reports whether the node was last probed less than so long ago.
+func (p Peer) ProbedWithin(now, length time.Duration) bool {
+	return p.probedAt != 0 && now-p.probedAt < length
+}
+
 // Congested reports whether a window bounds the reads to the node. Otherwise it is not Full.
 func (p Peer) Congested(now time.Duration) bool { return now < p.window.until }
 

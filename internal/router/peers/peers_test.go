@@ -92,3 +92,17 @@ func TestANodeIsAvoidedEvenIfHedgesEndedAllItsCalls(t *testing.T) {
 		t.Error("a node that never answered must be probed, and not asked")
 	}
 }
+
+func TestACrowdOfServersSharesItsRepeats(t *testing.T) {
+	for crowd, wanted := range map[int64]int{0: restingBalance, fullCrowd: restingBalance, 2 * fullCrowd: restingBalance / 2, 1000: crowdBalance} {
+		var budget Budget
+		budget.Crowd.Store(crowd)
+		spent := 0
+		for budget.Spend(Probe, time.Second) {
+			spent++
+		}
+		if spent != wanted {
+			t.Errorf("one of %d servers made %d repeats at once", crowd, spent)
+		}
+	}
+}

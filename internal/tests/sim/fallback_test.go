@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/replication/readreplica"
 	"shoal/internal/router/choose"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -130,4 +131,51 @@ func (c *crowd) refused(knownAt time.Duration) *traffic {
 		c.expect("one of many reads", c.querying(firstReader, 1, 1), codes...)
 		return nil
 	})
+}
+
+// What a few hundred such nodes send together must leave a small voter the time to recover, whether or not any has a copy.
+func TestACrowdOfServersLeavesVotersThatAreLongLateAlmostAlone(t *testing.T) {
+	for _, holders := range [][]topology.NodeID{nil, {4, 5, 6}} {
+		t.Run(fmt.Sprint(holders), func(t *testing.T) {
+			t.Parallel()
+			stage(t, lastReader, func(s *scene) {
+				c := &crowd{scene: s}
+				c.place(1, 1, 2, 3)
+				for _, id := range holders {
+					c.expect("a first read", c.querying(id, 1, 1))
+					c.node(id).server.usePlace(&place{feeders: []topology.NodeID{2}, every: 1})
+				}
+				for id := topology.NodeID(firstReader); id <= lastReader; id++ {
+					c.expect("a first read", c.querying(id, 1, 1))
+					c.node(id).server.router.SetLarge(true)
+					c.node(id).server.usePlace(&place{routes: choose.Routes{Holders: [][]topology.NodeID{holders}, AllServers: 300}})
+				}
+				c.clients.sleep(2 * time.Second)
+				heal := c.cutReplicas(func(from, to topology.NodeID) bool { return from <= 3 && to <= 3 })
+				var loads []*traffic
+				for id := topology.NodeID(firstReader); id <= lastReader; id++ {
+					loads = append(loads, c.startLoad(100*time.Millisecond, func() error {
+						if _, err := c.query(id, 1, 1); !sqlstate.Is(err, sqlstate.Overloaded) && !sqlstate.Is(err, sqlstate.Unavailable) {
+							return err
+						}
+						return nil
+					}))
+				}
+				const span = 12 * time.Second
+				c.clients.sleep(9 * time.Second)
+				replies := c.votersReplies()
+				c.clients.sleep(span)
+				each := float64(c.votersReplies()-replies) / 3 / float64(len(loads)) / span.Seconds()
+				if t.Logf("a voter sent each node %.2f replies a second", each); each > 0.6 {
+					t.Fail()
+				}
+				heal()
+				c.clients.sleep(8 * time.Second)
+				for _, load := range loads {
+					c.stop(load, 1)
+				}
+				c.expect("a read afterwards", c.querying(firstReader, 1, 1))
+			}, func(s *setup) { s.following = readreplica.DefaultTuning() })
+		})
+	}
 }

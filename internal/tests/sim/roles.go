@@ -32,6 +32,7 @@ func (c *simulation) chooseHubs() {
 			p.feeders = others[:count]
 			p.routes.Shares = topology.Shares{{Start: deviceKey(int(others[0]) % deviceCount), Nth: 1}}
 			p.routes.Servers = [][]topology.NodeID{p.feeders, others[len(others)-count:]}
+			p.routes.AllServers = int(others[0]%2) * 60
 			p.routes.Holders, p.routes.Loading = p.routes.Servers, []bool{others[0]%2 == 0, others[0]%3 == 0}
 		}
 		if usual := min(count, 2); c.setup.timetables {

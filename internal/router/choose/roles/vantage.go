@@ -36,6 +36,7 @@ func (v *vantage) route(plan *Plan) {
 			holders = v.holders(share)
 		}
 		plan.Holders, plan.Loading = append(plan.Holders, holders), append(plan.Loading, loading)
+		plan.AllServers += len(v.own.Servers[nth]) * len(v.Table.Teams)
 	}
 	if own := plan.Own; own.Of > 0 {
 		plan.Keeps, plan.Crowd = func(nth int) bool { return nth == own.Nth }, len(v.own.Servers[own.Nth])*len(v.Table.Teams)
