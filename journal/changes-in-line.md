@@ -51,3 +51,27 @@ That also explains why equal runs differ so much. I had first suspected conflict
 | 100 changes a second, calm | 16; 16; 16 | 2.7; 2.7; 2.7 | 1,680 each |
 
 The model did not show the long margin once the first changes were in. Real nodes did: with only those, one phase in four had a margin of 27 ms and a p99 of 468, and the others 24 to 33.
+
+## Real nodes
+
+The same six nodes ran `39bcf87d` and the new build in turn, three times, with one client. Phases took 7 s, and the hot spot jumped every 10. The new build also had others' work of that hour. No answer was wrong.
+
+| Phase | p99 before | After | Mean at the store: before; after |
+| --- | --- | --- | --- |
+| `key/device/64` | 119, 262, 64 | **22, 24, 27** | 12.9; 7.8 |
+| `key/session/16` | 60, 49, 113 | **30, 29, 32** | 11.0; 7.6 |
+| `upsert/device/64` | 602, 223, 140 | **29, 32, 33** | 13.3; 8.8 |
+| `transaction/device/64` | 1,388, 1,759, 1,195 | 134, 72, 68 | 19.1; 13.1 |
+| Queries' p99 | 7.7, 7.3, 7.4 | 7.3, 7.3, 7.5 | |
+| The same in the worst second | 10.0, 9.5, 10.4 | 8.7, 11.4, 14.3 | |
+| The nodes' cores | 6.5, 5.5, 5.1 | 5.8, 5.4, 5.9 | |
+
+Two of the worst seconds are higher. Both were the second one of the changes, when the range turns to its quick closing with a margin that has yet to grow.
+
+By itself, the upsert's read took its mean from 12.3 to 8.8. A `COMMIT` read the clock twice in series, for the rights and for the floor, and now does so once unless foreign keys, readings or definitions come between: 15.9, then 13.1. Each pair is from two different machines.
+
+## What stands in the way
+
+A change takes 7.8 ms: about 2.5 for its batch and the clock, 2 to 3 for the margin that covers its commit, and the rest for the round that shows its stamp and the way between the nodes. So one device can take 128 a second, and the p99 passes 50 at about 90.
+
+**Transactions of two statements that wait for each other miss the target.** Each statement and the `COMMIT` waits for a round of the clock, so the busiest device is three quarters full. With no such order their p99 was 31.

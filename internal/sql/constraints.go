@@ -113,7 +113,7 @@ func (c *change) canRevise(proposed []*rowChange, newest commit.StoredRows) bool
 // closeRules comes before a commit of some writes. It checks their foreign keys, and makes the commit rely on what it found.
 func (s *Session) closeRules(ctx context.Context, writes *commit.WriteSet) (err error) {
 	t := &s.transaction
-	if c := cmp.Or(t.Catalog, t.named); c == nil || !slices.ContainsFunc(writes.Tables, func(id catalog.TableID) bool { return rules.IsLinked(c.TableByID(id)) }) {
+	if !t.touchesForeignKeys(writes) {
 		return nil
 	}
 	x := &execution{session: s, ctx: ctx}
@@ -129,6 +129,11 @@ func (s *Session) closeRules(ctx context.Context, writes *commit.WriteSet) (err 
 	}
 	x.plants, x.env.Zone = stored.PlantsOf(s.user, s.isToken), s.Zone()
 	return x.keeper(writes).Close()
+}
+
+func (t *transaction) touchesForeignKeys(writes *commit.WriteSet) bool {
+	c := cmp.Or(t.Catalog, t.named)
+	return c != nil && slices.ContainsFunc(writes.Tables, func(id catalog.TableID) bool { return rules.IsLinked(c.TableByID(id)) })
 }
 
 // snapshotNow returns the transaction's own snapshot, or else one that no other statement has had.

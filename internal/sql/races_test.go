@@ -132,3 +132,20 @@ func TestAnUpsertThatKeepsUpdatingTakesOneCommitAndStillMeetsItsRivals(t *testin
 	once(t, c, "DELETE FROM u")
 	expect(t, s, upsert, "1")
 }
+
+func TestACommitOfPlainRowsReadsTheClockOnce(t *testing.T) {
+	c, spared := sqltest.New(t), false
+	s := meddling{c, func(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+		spared = backend.TimesheetOf(ctx).Snapshot.Load() != nil
+		return c.Save(ctx, mutations, backend.Author{})
+	}}.session(t)
+	s.Must("CREATE TABLE plain (k int PRIMARY KEY); CREATE TABLE parent (k int PRIMARY KEY); CREATE TABLE child (k int REFERENCES parent)")
+	for _, table := range []string{"plain", "parent", "child"} {
+		s.Must("BEGIN")
+		s.Must("INSERT INTO " + table + " VALUES (1)")
+		// A foreign key is checked at a later snapshot, which the commit must come after.
+		if s.Must("COMMIT"); spared != (table == "plain") {
+			t.Errorf("the commit to %s started from the snapshot of its rights: %t", table, spared)
+		}
+	}
+}

@@ -147,10 +147,19 @@ func errNarrowed(user string) error {
 }
 
 // confirmCommit fails if the session has lost a right that its transaction has used, or if the node cannot find out.
+// It leaves its snapshot to a commit that has no other step before its rows.
 func (s *Session) confirmCommit(ctx context.Context) error {
-	t := &s.transaction
-	if err := s.confirmRole(ctx, t.role); err != nil {
+	// Other statements may have read at later stamps than that of a snapshot which they share.
+	t, isShared := &s.transaction, s.recent.taken.Catalog != nil
+	snapshot, err := s.confirmCatalog(ctx)
+	if err != nil {
 		return err
+	}
+	if err := s.authorize(s.newestCatalog(), t.role); err != nil {
+		return err
+	}
+	if !isShared && t.hasOnlyPlainRows() {
+		backend.TimesheetOf(ctx).Snapshot.Store(&snapshot)
 	}
 	plants := s.newestCatalog().PlantsOf(s.user, s.isToken)
 	if plants == nil {
@@ -181,20 +190,20 @@ func (s *Session) confirmCommit(ctx context.Context) error {
 
 // confirmRole fails if the session lacks a role, or if the node cannot find out.
 func (s *Session) confirmRole(ctx context.Context, needed catalog.Role) error {
-	if err := s.confirmCatalog(ctx); err != nil {
+	if _, err := s.confirmCatalog(ctx); err != nil {
 		return err
 	}
 	return s.authorize(s.newestCatalog(), needed)
 }
 
-func (s *Session) confirmCatalog(ctx context.Context) error {
+func (s *Session) confirmCatalog(ctx context.Context) (backend.Snapshot, error) {
 	snapshot, err := s.freshSnapshot(ctx, time.Now())
 	// A write may follow, which the next statement must see.
 	s.recent = sharedSnapshot{}
 	if err == nil {
 		s.confirmed = snapshot.Catalog
 	}
-	return err
+	return snapshot, err
 }
 
 // refreshRights reads the clock for the catalog's sake. If that does not answer, the session goes by
@@ -203,7 +212,7 @@ func (s *Session) refreshRights(ctx context.Context) {
 	s.rightsAreFresh = true
 	ctx, cancel := wait.WithTimeout(ctx, auth.CurrentCatalogWait)
 	defer cancel()
-	_ = s.confirmCatalog(backend.Afresh(ctx))
+	_, _ = s.confirmCatalog(backend.Afresh(ctx))
 }
 
 // newestCatalog returns the newest at hand, without the transaction's own changes.

@@ -80,6 +80,11 @@ func (s *Session) save(ctx context.Context) error {
 	return nil
 }
 
+// hasOnlyPlainRows reports whether the transaction's commit reads and writes nothing before its rows.
+func (t *transaction) hasOnlyPlainRows() bool {
+	return t.Catalog == nil && t.Pending == nil && len(t.Writes.Readings) == 0 && !t.touchesForeignKeys(&t.Writes)
+}
+
 // hasReadReadings reports whether the transaction has read a table of which it writes readings.
 func (t *transaction) hasReadReadings() bool {
 	return slices.ContainsFunc(backend.TablesOf(nil, t.Writes.Readings), func(id catalog.TableID) bool { return slices.Contains(t.read, id) })

@@ -150,6 +150,7 @@ func (s *Session) commit(ctx context.Context) error {
 			ctx = backend.Afresh(ctx)
 		}
 		err := s.auditedCommit(ctx, func() error {
+			defer backend.TimesheetOf(ctx).Snapshot.Store(nil)
 			if err := s.confirmCommit(ctx); err != nil {
 				return err
 			}
