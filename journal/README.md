@@ -32,6 +32,7 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 - [One pause for a read of the clock](timetables.md)
 - [The lead: from a fixed 75 ms to what each range needs](lead.md)
 - [Closing without the disk](closing.md)
+- [What makes closing late on separate machines](late-closing.md)
 - [What each beat costs](beat.md)
 - [Short beats](short-beats.md)
 - [Rounds and beats that follow the load](tempo.md)

@@ -39,6 +39,8 @@ type feed struct {
 	nextChild int
 	// waiting holds the subscriptions that need the feed to start or to catch up, or a snapshot to begin.
 	waiting []*message
+	// unhelped holds those of late copies for which the feed had nothing newer.
+	unhelped []*message
 	// snapshot, unless it is nil, is what new read replicas start from.
 	snapshot  *snapshot
 	exporting bool

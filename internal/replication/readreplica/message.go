@@ -36,7 +36,7 @@ const (
 	kindOffer messageKind = iota + 16
 	// kindResume says that the entries after index follow, from a feeder that is hops away from a voter.
 	kindResume
-	// kindRedirect suggests node as the feeder. hops is that of the subscription.
+	// kindRedirect suggests node as the feeder. hops is that of the subscription. A sender that names itself can now help a late copy.
 	kindRedirect
 	// kindDecline says that a copy would not repay its cost, or with flag that it would be too large.
 	kindDecline

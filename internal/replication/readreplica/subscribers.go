@@ -55,7 +55,8 @@ func (h *Host) subscribe(f *feed, m *message) {
 		return
 	}
 	f.removeChild(m.from)
-	f.waiting = slices.DeleteFunc(f.waiting, func(other *message) bool { return other.from == m.from })
+	isEarlier := func(other *message) bool { return other.from == m.from }
+	f.waiting, f.unhelped = slices.DeleteFunc(f.waiting, isEarlier), slices.DeleteFunc(f.unhelped, isEarlier)
 	switch {
 	case m.urgent && m.hops == 0 && m.index != 0 && m.demand.Stamp == 0 && f.readReplica != nil && !f.isNearVoter() && !f.improvesOn(m):
 		// Its readers would wait for this copy to get ahead, and it has others to ask.
@@ -69,6 +70,7 @@ func (h *Host) subscribe(f *feed, m *message) {
 	case m.index == 0 && m.hops == 0 && !h.worthCopying(f, m), h.now < f.tooLargeUntil:
 		h.send(m.from, message{kind: kindDecline, rangeID: f.id, flag: h.now < f.tooLargeUntil})
 	case m.index != 0 && !f.improvesOn(m):
+		f.unhelped = append(f.unhelped, m)
 		h.addDemand(f, replica.Demand{Stamp: m.demand.Stamp})
 	case h.redirect(f, m):
 	case m.index != 0 && f.holds(entryID{m.index, m.term}):
@@ -109,13 +111,20 @@ func (h *Host) inheritChildren(piece, whole *feed) {
 	}
 }
 
-// admitWaiting looks at the waiting subscriptions again.
+// admitWaiting looks at the waiting subscriptions again. A late copy is only told to ask anew, since its own feeder may have helped it too.
 func (h *Host) admitWaiting(f *feed) {
 	waiting := f.waiting
 	f.waiting = nil
 	for _, m := range waiting {
 		h.subscribe(f, m)
 	}
+	f.unhelped = slices.DeleteFunc(f.unhelped, func(m *message) bool {
+		helps := f.improvesOn(m)
+		if helps {
+			h.send(m.from, message{kind: kindRedirect, rangeID: f.id, node: h.config.Node})
+		}
+		return helps
+	})
 }
 
 // worthCopying reports whether a new read replica would save more than it costs. It would always be

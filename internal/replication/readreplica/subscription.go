@@ -26,6 +26,8 @@ const (
 	calmFor      = 5 * time.Second
 	// A search while entries still come counts for slowFeederDoublings more. While none come, only silentFeederDoublings count.
 	slowFeederDoublings, silentFeederDoublings = 4, 1
+	// Readers wait for a few round trips at least, since the range may have stopped closing ahead.
+	mostHiddenSilence = lateAfter<<silentFeederDoublings - 8*time.Millisecond
 	// The pause between the attempts of one search doubles from minSearchPause, and for a new read replica,
 	// each of whose attempts may cost a snapshot, from firstSearchPause.
 	minSearchPause   = 40 * time.Millisecond
@@ -237,6 +239,10 @@ func (h *Host) handleFromFeeder(f *feed, m *message) {
 			h.counters.switches.Add(1)
 		}
 		h.adoptFeeder(f, m)
+	case m.kind == kindRedirect && m.node == m.from:
+		if searching && !fed && c.searchSince != 0 && c.lateSince != 0 {
+			h.askCandidate(f, m.from, 0)
+		}
 	case m.kind == kindRedirect && searching && c.candidate == m.from && m.node != h.config.Node:
 		h.askCandidate(f, m.node, m.hops+1)
 	case m.kind == kindGone && fed:
@@ -368,7 +374,7 @@ func (h *Host) checkLate(f *feed) {
 		if h.now >= c.searchAt {
 			h.search(f)
 		}
-	case h.now-c.lateSince >= patience<<c.switches || h.now-max(c.lateSince, c.entryAt) >= patience<<silentFeederDoublings:
+	case h.now-c.lateSince >= patience<<c.switches || h.now-f.silentSince() >= patience<<silentFeederDoublings:
 		if c.entryAt > c.lateSince {
 			// Its feeder is only slow, and so are most others if that is the network's doing.
 			c.switches += slowFeederDoublings
@@ -376,6 +382,16 @@ func (h *Host) checkLate(f *feed) {
 		c.switches, c.switchedAt, c.lateSince = min(c.switches+1, maxDoublings), h.now, h.now
 		h.search(f)
 	}
+}
+
+// silentSince returns from when a late copy has lacked word of its feeder. A range that closes ahead sends a mark at
+// every beat, so the silence that its lead has hidden counts too.
+func (f *feed) silentSince() time.Duration {
+	c := f.readReplica
+	if !f.head.Ahead {
+		return max(c.lateSince, c.entryAt)
+	}
+	return max(c.lateSince-mostHiddenSilence, c.entryAt, c.wokenAt)
 }
 
 func (h *Host) tickSubscription(f *feed) {

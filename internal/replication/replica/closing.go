@@ -144,6 +144,10 @@ func (c *closer) handleClose(m *message) {
 		r.repeatMarks(from)
 		r.host.liveness.peer(m.node).prompt = true
 	}
+	if p := r.host.liveness.peer(m.node); m.flag && r.host.now-p.sentAt >= hastySilence {
+		// It would take any more silence for the reason.
+		p.owed = true
+	}
 	c.addDemand(Demand{Stamp: stamp, Reads: m.index, Waits: m.term})
 }
 
@@ -168,6 +172,7 @@ func (c *closer) tick() {
 	if stalled {
 		c.warnVoters()
 		c.noteStall(h.now - tickInterval)
+		r.election.hasten()
 	}
 	switch {
 	case r.leading != nil:

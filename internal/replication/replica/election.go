@@ -17,8 +17,9 @@ const (
 	electionTime     = 120 * time.Millisecond
 	maxCampaignDelay = 1500 * time.Millisecond
 	// A voter campaigns after hastySilence, with no suspicion, if hastyWaits readers have had to wait meanwhile.
-	// A range has one such election in hastyInterval at most.
-	hastySilence, hastyWaits, hastyInterval = 2 * tickInterval, 8, 2 * time.Second
+	// If the leader has often stalled, or fewer wait, it does so after longSilence. A range has one such election in hastyInterval at most.
+	hastySilence, hastyWaits, hastyInterval = 2 * tickInterval, 8, time.Second / 2
+	longSilence                             = minSilenceTimeout + tickInterval
 	deposedFor                              = 20 * time.Second
 	// probeInterval paces the questions to a leader that may not be one.
 	probeInterval = 100 * time.Millisecond
@@ -145,15 +146,19 @@ func (e *elector) leaderStraggles() bool {
 	return r.readers.keen() && h.now >= e.deposedUntil && h.liveness.isLessSteady(h.liveness.peer(r.leader))
 }
 
-// hasten campaigns for a hot range whose leader has fallen silent, if that is unusual and an election would be quick. A false
-// alarm then moves only this range's leadership.
+// hasten campaigns for a range whose readers wait for a leader that has fallen silent, if an election would be quick. However far
+// false alarms have stretched that leader's time limit, such a one moves only this range's leadership.
 func (e *elector) hasten() {
 	r, h := e.replica, e.replica.host
 	if r.leader == 0 || r.leading != nil || h.now < max(e.campaignAt, e.ledAt+hastyInterval) || !r.counts() || !r.role().Votes() {
 		return
 	}
 	p, quickDisk := h.liveness.peer(r.leader), max(h.disk.writeTime.high(), h.disk.syncingFor(h.now)) < tickInterval/2
-	if quickDisk && p.timeout < minSilenceTimeout*9/8 && h.liveness.silence(p)-h.beat.stalledNow() > hastySilence && h.pacer.admitReplacement(r) {
+	limit := longSilence
+	if p.timeout < minSilenceTimeout*9/8 && r.readers.unmetWaits >= hastyWaits {
+		limit = hastySilence
+	}
+	if quickDisk && h.liveness.silence(p)-h.beat.stalledNow() > limit && h.pacer.admitReplacement(r) {
 		e.campaign()
 	}
 }

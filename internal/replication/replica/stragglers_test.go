@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,6 +64,29 @@ func TestAHotRangeReplacesASilentLeaderInHalfTheTime(t *testing.T) {
 		c.check()
 	}
 	if t.Logf("a reader waited %v", worst); worst > 40*time.Millisecond {
+		t.Fail()
+	}
+}
+
+func TestReadersSoonGetANewLeaderThoughAllVotersHaveStraggled(t *testing.T) {
+	var waits []time.Duration
+	for seed := range uint64(12) {
+		c := newCluster(t, seed, 3, 3)
+		for _, n := range c.nodes {
+			c.keepReading(n.id, testKey(1), 7500*time.Millisecond)
+			c.straggle(n.id, 7*time.Second)
+		}
+		c.run(7500 * time.Millisecond)
+		leader := c.awaitLeader(devices)
+		c.crash(leader)
+		// One reader is enough.
+		began := c.now
+		for !c.canRead(leader%3+1, testKey(1)) || c.replica(leader%3+1, devices).leader == leader {
+			c.run(time.Millisecond)
+		}
+		waits = append(waits, c.now-began)
+	}
+	if t.Log(waits); slices.Max(waits) > 130*time.Millisecond {
 		t.Fail()
 	}
 }

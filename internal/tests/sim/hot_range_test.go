@@ -202,6 +202,8 @@ func BenchmarkHotRange(b *testing.B) {
 		{"Apart/Leader25", climate{nodes: 12, networkDelay: apart, changes: 100, held: voters[:1], shortest: 25 * ms, longest: 25 * ms, between: 75 * ms}},
 		{"Apart/Leader200", climate{nodes: 12, networkDelay: apart, changes: 100, held: voters[:1], shortest: 25 * ms, longest: 200 * ms, between: 300 * ms}},
 		{"Apart/Two200", climate{nodes: 12, networkDelay: apart, changes: 100, held: voters[:2], shortest: 25 * ms, longest: 200 * ms, between: 300 * ms}},
+		{"Apart/Followers200", climate{nodes: 12, networkDelay: apart, changes: 100, held: voters[1:], shortest: 25 * ms, longest: 200 * ms, between: 300 * ms}},
+		{"Apart/Seldom200", climate{nodes: 12, networkDelay: apart, changes: 100, held: voters, shortest: 25 * ms, longest: 200 * ms, between: 4 * time.Second}},
 		{"Apart/All25", climate{nodes: 12, networkDelay: apart, changes: 100, held: voters, shortest: 25 * ms, longest: 25 * ms, between: 150 * ms}},
 		{"Apart/All200", climate{nodes: 12, networkDelay: apart, changes: 100, held: voters, shortest: 25 * ms, longest: 200 * ms, between: time.Second}},
 	} {
@@ -210,7 +212,7 @@ func BenchmarkHotRange(b *testing.B) {
 }
 
 func measureHotRange(b *testing.B, in climate) {
-	const seeds, length = 3, 15 * time.Second
+	const seeds, length = 10, 15 * time.Second
 	var reads, posts, changes, served []time.Duration
 	var frames int
 	for seed := range uint64(seeds) {
@@ -232,6 +234,8 @@ func measureHotRange(b *testing.B, in climate) {
 	report("read-p50", reads, 0.5)
 	report("read-p99", reads, 0.99)
 	report("read-p99.9", reads, 0.999)
+	quick, _ := slices.BinarySearch(reads, 40*time.Millisecond)
+	b.ReportMetric(100*float64(len(reads)-quick)/float64(len(reads)), "%reads-over-40")
 	report("post-p50", posts, 0.5)
 	report("post-p99", posts, 0.99)
 	report("change-p50", changes, 0.5)

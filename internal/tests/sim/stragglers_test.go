@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
+
+	"shoal/internal/values/topology"
 )
 
 func TestReadReplicasThatHaveOftenBeenLateSoonLeaveADeadFeeder(t *testing.T) {
@@ -21,5 +25,48 @@ func TestReadReplicasThatHaveOftenBeenLateSoonLeaveADeadFeeder(t *testing.T) {
 			}
 		}
 		c.start(c.node(2))
+	})
+}
+
+// worstLag returns the longest that a copy of the hot range lacks a stamp which some voter has closed, during a while.
+func (h *hotRange) worstLag(length time.Duration) (behindVoters time.Duration) {
+	lateSince := map[topology.NodeID]time.Duration{}
+	for end := h.now + length; h.now < end; h.clients.sleep(time.Millisecond) {
+		now := h.node(4).server.clock.Reached()
+		isCurrent := func(n *node) bool {
+			return n.server != nil && n.server.readReplicas.Lookup(deviceKey(1)).Closed() >= now
+		}
+		for _, n := range h.nodes[3:] {
+			if isCurrent(n) || !slices.ContainsFunc(h.nodes[:3], isCurrent) {
+				lateSince[n.id] = h.now
+			}
+			behindVoters = max(behindVoters, h.now-cmp.Or(lateSince[n.id], h.now))
+		}
+	}
+	return behindVoters
+}
+
+func TestCopiesCountTheSilenceOfAHeldFeederThatTheLeadHasHidden(t *testing.T) {
+	stageHotRange(t, *firstSeed+2, climate{nodes: 8, networkDelay: 550 * time.Microsecond, changes: 10}, func(h *hotRange) {
+		for _, id := range []topology.NodeID{2, 3, 2} {
+			resume := h.pauseNode(h.node(id))
+			if lag := h.worstLag(200 * time.Millisecond); lag > 45*time.Millisecond {
+				t.Errorf("with node %d held, a copy's readers waited %v longer than a voter's", id, lag)
+			}
+			resume()
+			h.clients.sleep(200 * time.Millisecond)
+		}
+	})
+}
+
+func TestCopiesFindTheVoterThatGoesOnAfterALongOutageAtOnce(t *testing.T) {
+	stageHotRange(t, *firstSeed+2, climate{nodes: 8, networkDelay: 550 * time.Microsecond, changes: 10}, func(h *hotRange) {
+		resumeFeeder, resumeLeader := h.pauseNode(h.node(2)), h.pauseNode(h.node(1))
+		h.clients.sleep(220 * time.Millisecond)
+		resumeLeader()
+		if lag := h.worstLag(400 * time.Millisecond); lag > 20*time.Millisecond {
+			t.Errorf("a copy's readers waited %v longer than a voter's", lag)
+		}
+		resumeFeeder()
 	})
 }
