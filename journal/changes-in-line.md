@@ -66,12 +66,12 @@ The same six nodes ran `39bcf87d` and the new build in turn, three times, with o
 | The same in the worst second | 10.0, 9.5, 10.4 | 8.7, 11.4, 14.3 | |
 | The nodes' cores | 6.5, 5.5, 5.1 | 5.8, 5.4, 5.9 | |
 
-Two of the worst seconds are higher. Both were the second one of the changes, when the range turns to its quick closing with a margin that has yet to grow.
+Two of the worst seconds are higher. Both were the second one of the changes, when the range turns to its quick closing, and 5 to 9% of its reads waited until the margin had grown.
 
 By itself, the upsert's read took its mean from 12.3 to 8.8. A `COMMIT` read the clock twice in series, for the rights and for the floor, and now does so once unless foreign keys, readings or definitions come between: 15.9, then 13.1. Each pair is from two different machines.
 
 ## What stands in the way
 
-A change takes 7.8 ms: about 2.5 for its batch and the clock, 2 to 3 for the margin that covers its commit, and the rest for the round that shows its stamp and the way between the nodes. So one device can take 128 a second, and the p99 passes 50 at about 90.
+A change takes 7.8 ms: about 2.5 for its batch and the clock, 2 to 3 for the margin that covers its commit, and the rest for the round that shows its stamp and the way between the nodes. So one device can take 128 a second at most. The parts are reasoned from the margin and the commit times that the leader logged.
 
 **Transactions of two statements that wait for each other miss the target.** Each statement and the `COMMIT` waits for a round of the clock, so the busiest device is three quarters full. With no such order their p99 was 31.
