@@ -147,7 +147,7 @@ func (p *phase) change(conn *pgx.Conn, d device, due time.Time) {
 	began, retries := time.Now(), 0
 	for i := 0; i < len(p.statements); i++ {
 		_, err := conn.PgConn().Exec(context.Background(), fill.Replace(p.statements[i])).ReadAll()
-		if err != nil && strings.Contains(err.Error(), string(sqlstate.Conflict)) {
+		if err != nil && strings.Contains(err.Error(), sqlstate.Conflict) {
 			i, retries = -1, retries+1
 		} else if err != nil {
 			log.Fatal(err)

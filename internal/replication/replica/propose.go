@@ -120,7 +120,7 @@ func (h *Host) Propose(p Proposal, done func(stamp topology.Stamp, result []byte
 }
 
 // Rouse has a range's replica look for a working leader, as a proposal would. It does not block.
-func (h *Host) Rouse(id topology.RangeID) { h.postAlways(func() { h.ledReplica(id) }) }
+func (h *Host) Rouse(id topology.RangeID) { h.postAlways(func() { _, _ = h.ledReplica(id) }) }
 
 // Write is Propose for a caller that can wait.
 func (h *Host) Write(ctx context.Context, p Proposal) (topology.Stamp, []byte, error) {

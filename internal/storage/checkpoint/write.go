@@ -133,8 +133,8 @@ type fileWriter struct {
 	increment   []byte
 }
 
-// incrementers keeps their memory, which may be many megabytes, while saves follow each other.
-var incrementers = sync.Pool{New: func() any { return new(series.Incrementer) }}
+// incrementerPool keeps their memory, which may be many megabytes, while saves follow each other.
+var incrementerPool = sync.Pool{New: func() any { return new(series.Incrementer) }}
 
 // writeCheckpoint writes what an image has and the old checkpoint lacks to a new file, and syncs it.
 func (w *Folder) writeCheckpoint(m *Image, old checkpoint, pace, pause func()) (checkpoint, error) {
@@ -150,8 +150,8 @@ func (w *Folder) writeCheckpoint(m *Image, old checkpoint, pace, pause func()) (
 	// Writing back as it goes keeps the last sync short, and with it those of the Raft log.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: chunks.Bytes})
 	f := fileWriter{Folder: w, pace: pace, image: m, out: bufio.NewWriterSize(file, 64<<10), next: chunkPlace{file: c.file}}
-	f.incrementer = incrementers.Get().(*series.Incrementer)
-	defer incrementers.Put(f.incrementer)
+	f.incrementer = incrementerPool.Get().(*series.Incrementer)
+	defer incrementerPool.Put(f.incrementer)
 	for i := range m.groups {
 		g := &m.groups[i]
 		if saved, found := continued[g.id()]; found {
