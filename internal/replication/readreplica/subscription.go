@@ -18,6 +18,9 @@ const (
 	standbyInterval = time.Second
 	// askInterval paces what a read replica sends because it is behind, while entries come unasked.
 	askInterval = 20 * time.Millisecond
+	// Once its readers have had nothing for stuckAfter, a standing copy tells of further ones only in its usual reports, and the pauses of its
+	// search double up to stuckDoublings times. A hundred copies of each range would otherwise keep its voters from recovering.
+	stuckAfter, stuckDoublings = 200 * time.Millisecond, 7
 	// A read replica looks for another feeder once readers have waited for lateAfter, for each hop that it
 	// is from a voter. So the top of a stalled subtree moves first, and the rest need not. That time
 	// doubles with each search, up to maxDoublings, until the read replica has been calmFor without one.
@@ -66,6 +69,9 @@ type subscription struct {
 
 	// demand is what the feeder has not been told yet. Its Stamp is the highest ever waited for.
 	demand replica.Demand
+	// askedAt is when it first asked for a stamp since anything last came, or 0. withheld means that it has since kept a higher one back.
+	askedAt  time.Duration
+	withheld bool
 	// lateSince is when that stamp was first not closed, or 0.
 	lateSince                      time.Duration
 	reportedAt, standbyAt, entryAt time.Duration
@@ -149,7 +155,11 @@ func (h *Host) search(f *feed) {
 		if !f.started() {
 			pause = firstSearchPause
 		}
-		pause <<= min(tried, 4)
+		if c.stands && c.feeder != 0 {
+			pause <<= min(tried, stuckDoublings)
+		} else {
+			pause <<= min(tried, 4)
+		}
 	}
 	c.searchAt = h.now + pause
 	c.attempts++
@@ -321,7 +331,10 @@ func (h *Host) noteProgress(f *feed) {
 	if f.head.Closed >= c.demand.Stamp {
 		c.lateSince = 0
 	}
-	c.entryAt, c.searchSince = h.now, 0
+	c.entryAt, c.searchSince, c.askedAt = h.now, 0, 0
+	if c.withheld && f.head.Closed < c.demand.Stamp {
+		h.report(f, false)
+	}
 	h.admitWaiting(f)
 	h.advance(f)
 }
@@ -339,7 +352,12 @@ func (h *Host) addDemand(f *feed, demand replica.Demand) {
 	if c.demand = c.demand.Add(demand); unasked || demand.Reads > 0 {
 		c.readBelowAt = h.now
 	}
-	if unasked && (h.wake(f, nudgeFor) || !f.head.Ahead || h.now-max(c.entryAt, c.reportedAt) >= askInterval) {
+	switch {
+	case !unasked:
+	case c.stands && c.askedAt != 0 && h.now-c.askedAt > stuckAfter:
+		c.withheld = true
+	case h.wake(f, nudgeFor) || !f.head.Ahead || h.now-max(c.entryAt, c.reportedAt) >= askInterval:
+		c.askedAt = cmp.Or(c.askedAt, h.now)
 		h.report(f, false)
 	}
 	h.checkLate(f)
@@ -355,7 +373,7 @@ func (h *Host) report(f *feed, gap bool) {
 	if c.demand.Reads >= hotReport {
 		c.rehomeAt = max(c.rehomeAt, h.now+2*reportInterval)
 	}
-	c.demand, c.reportedAt = replica.Demand{Stamp: c.demand.Stamp}, h.now
+	c.demand, c.reportedAt, c.withheld = replica.Demand{Stamp: c.demand.Stamp}, h.now, false
 }
 
 // checkLate is all the failure detection there is. Whether its feeder is dead, cut off or slow, a
@@ -399,7 +417,7 @@ func (h *Host) tickSubscription(f *feed) {
 	switch timedOut := c.searchSince != 0 && h.now-c.searchSince > searchTimeout; {
 	case timedOut && c.stands && c.feeder != 0 && c.data != nil:
 		// Its range is stuck, and all its servers would load it again from voters that are in no state for that.
-		c.searchSince, c.lateSince, c.demand.Stamp = 0, 0, 0
+		c.searchSince, c.lateSince, c.askedAt, c.demand.Stamp = 0, 0, 0, 0
 	case timedOut:
 		h.giveUp(f, "no feeder has newer entries")
 		return

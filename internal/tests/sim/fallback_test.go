@@ -179,3 +179,40 @@ func TestACrowdOfServersLeavesVotersThatAreLongLateAlmostAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestCopiesOfARangeThatIsStuckSendItsVotersFewFrames(t *testing.T) {
+	const stall, span = 12 * time.Second, 8 * time.Second
+	stageStanding(t, func(c *crowd) {
+		var loads []*traffic
+		for id := topology.NodeID(4); id < firstReader; id++ {
+			loads = append(loads, c.startLoad(10*time.Millisecond, func() error {
+				if _, err := c.query(id, 1, 1); !sqlstate.Is(err, sqlstate.Overloaded) && !sqlstate.Is(err, sqlstate.Unavailable) {
+					return err
+				}
+				return nil
+			}))
+		}
+		frames := func() (sum int) {
+			for id := topology.NodeID(1); id <= 3; id++ {
+				sum += c.node(id).server.readReplicaFrames
+			}
+			return sum
+		}
+		c.clients.sleep(time.Second)
+		heal := c.cutReplicas(func(from, to topology.NodeID) bool { return from <= 3 && to <= 3 })
+		c.clients.sleep(stall - span)
+		before := frames()
+		c.clients.sleep(span)
+		each := float64(frames()-before) / float64(len(loads)) / span.Seconds()
+		// The usual reports, and the reminders of two voters.
+		if t.Logf("each server sent the voters %.1f frames a second", each); each > 8 {
+			t.Fail()
+		}
+		heal()
+		c.clients.sleep(2 * time.Second)
+		for _, load := range loads {
+			c.stop(load, 1)
+		}
+		c.expect("a read afterwards", c.querying(4, 1, 1))
+	})
+}
