@@ -28,6 +28,7 @@ func (s *Session) enlist() {
 	}
 	s.owner = caller.Owner()
 	s.entry = s.engine.sessions.Add(caller, func(c *catalog.Catalog) bool { return s.role(c) != 0 })
+	s.growing.User, s.reading.User = s.user, s.user
 	s.changes, s.prepared = s.Reserve(memory.Transactions), s.Reserve(memory.Statements)
 	s.entry.Update(s.state())
 }

@@ -196,7 +196,14 @@ func (c *change) proposeByKey(x *execution, emit func([][]types.Value) error) er
 }
 
 func (c *change) changeRows(x *execution) error {
+	held := x.session.changes.Bytes()
+	if err := x.growTo(held + x.expectedGrowth()); err != nil {
+		return err
+	}
 	changes, err := c.proposeAndWrite(x)
+	if err == nil {
+		x.noteGrowth(x.session.changes.Bytes() - held)
+	}
 	for starts := 1; errors.Is(err, errStartAgain); starts++ {
 		if starts == maxStarts {
 			return sqlstate.LostConflict()
@@ -308,7 +315,7 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 			row = row[width:]
 		}
 		if b.payer != nil {
-			if err := b.payer.charge(rowBytes + len(r.oldID.Key) + types.RowFootprint(r.old) + types.RowFootprint(row)); err != nil {
+			if err := b.payer.chargeGathered(rowBytes + len(r.oldID.Key) + types.RowFootprint(r.old) + types.RowFootprint(row)); err != nil {
 				return err
 			}
 		}

@@ -27,6 +27,7 @@ import (
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/feed"
+	"shoal/internal/sql/growth"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/refresh"
 	"shoal/internal/sql/rules"
@@ -92,9 +93,12 @@ type Engine struct {
 	// holds has the *hold of each session as a key.
 	holds     sync.Map
 	committer commit.Committer
-	sessions  *activity.Registry
-	tails     *feed.Tails
-	freshness refresh.Freshness
+	// growth orders large transactions, and inputs the large messages that have yet to be answered.
+	growth, inputs *growth.Line
+	largeShapes    largeShapes
+	sessions       *activity.Registry
+	tails          *feed.Tails
+	freshness      refresh.Freshness
 }
 
 // NewEngine returns an engine with an empty plan cache.
@@ -107,6 +111,8 @@ func NewEngine(config Config) *Engine {
 	return &Engine{
 		sessions: sessions, config: config, plans: keptPlans{users: map[string]*userPlans{}},
 		committer: commit.Committer{Reader: config.Reader, Writer: config.Writer, Schema: config.Schema}, tails: &feed.Tails{Reader: config.Reader},
+		growth: growth.NewLine(func() int64 { return config.Memory.Share(growingPercent, mostGrowingBytes) }),
+		inputs: growth.NewLine(func() int64 { return config.Memory.Share(inputsPercent, mostInputBytes) }),
 	}
 }
 

@@ -104,6 +104,7 @@ func (s *Session) endTransaction() {
 		s.releaseAdvisory(0, func(lock *advisoryLock) { lock.inTransaction = false })
 	}
 	s.changes.Release()
+	s.engine.growth.Leave(&s.growing)
 	t.closeCursors(func(c *cursor) bool { return c.savepoints != outlivedTransaction })
 	t.held.drop()
 	*t = transaction{cursors: t.cursors, text: t.text}

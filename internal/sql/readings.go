@@ -66,7 +66,7 @@ func (c *change) insertReadings(x *execution) error {
 			reading, err := l.Reading(row, l.Added+1)
 			if err == nil && c.returns {
 				returning = append(returning, slices.Clone(row[len(c.Table.Columns):]))
-				err = x.session.charge(rowBytes + types.RowFootprint(row))
+				err = x.session.chargeGathered(rowBytes + types.RowFootprint(row))
 			}
 			if err == nil {
 				err = l.Add(reading)

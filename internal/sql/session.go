@@ -13,6 +13,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/backup"
+	"shoal/internal/sql/growth"
 	"shoal/internal/sql/load"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/sequence"
@@ -71,6 +72,8 @@ type Session struct {
 	rights         rights
 	// changes is the memory of the transaction's writes, and prepared that of statements.
 	changes, prepared memory.Reservation
+	// These are its places in the engine's lines.
+	growing, reading growth.Place
 	// timeouts are those of the session's user, as of that version of the catalog.
 	timeouts        catalog.Timeouts
 	timeoutsVersion uint64
@@ -356,6 +359,7 @@ func (s *Session) Close() {
 	for name := range s.statements {
 		s.CloseStatement(name)
 	}
+	s.EndInput()
 	s.entry.Remove()
 }
 
@@ -375,6 +379,11 @@ func (s *Session) Fail() {
 func (s *Session) failed(err error) error {
 	if err != nil && !errors.Is(err, ErrAbandoned) {
 		s.Fail()
+	}
+	if sqlstate.Is(err, sqlstate.Unavailable) {
+		// Those that wait for their turn may need the same range, and must be refused in time.
+		s.engine.growth.OpenFor(backend.RefusalLimit)
+		s.engine.inputs.OpenFor(backend.RefusalLimit)
 	}
 	if full := s.engine.config.DiskFull; sqlstate.Is(err, sqlstate.Unavailable) && full != nil && full() {
 		return sqlstate.Errorf(sqlstate.Unavailable, "this node's disk is full, and its reserve is used up; %v", err)

@@ -251,6 +251,7 @@ func (c *connection) sendReady() {
 		c.closePortals()
 	}
 	c.in.settle()
+	c.session.EndInput()
 	c.session.ReportParameters(func(name, value string) {
 		c.send(&pgproto3.ParameterStatus{Name: name, Value: value})
 	})

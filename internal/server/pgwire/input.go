@@ -82,6 +82,9 @@ func (c *connection) nextBody() ([]byte, error) {
 	case length > limit:
 		return nil, sqlstate.Errorf(sqlstate.PastLimit, "a message has %d bytes, and the limit is %d; load bulk data with COPY", length, limit)
 	}
+	if c.session != nil {
+		c.session.AwaitInput(c.statement, int64(copiesOfMessage*length))
+	}
 	if err := c.in.held.Resize(max(int64(copiesOfMessage*length), c.in.held.Bytes())); err != nil {
 		c.in.refusedBytes = length - (c.in.end - c.in.start)
 		return nil, err
