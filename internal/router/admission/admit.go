@@ -295,6 +295,9 @@ func (c *Controller) Backlog() time.Duration {
 	return max(c.cheap.backlog()+c.cpu.Line().Backlog(), c.moderate.backlog())
 }
 
+// HasFewReads is that of cpu.Allowance.
+func (c *Controller) HasFewReads() bool { return c.allowance.HasFewReads() }
+
 // RefusedAfter reports whether the node has refused such a read since the given time.
 func (c *Controller) RefusedAfter(moment time.Duration) bool {
 	return c.refusedAt.Load() > int64(max(moment, 0))

@@ -227,6 +227,9 @@ func (d *writeQueue) withdrawLocked(p *Pass, now time.Duration) {
 // Waited reports whether the request had to queue.
 func (p *Pass) Waited() bool { return p != nil && p.signal != nil }
 
+// IsBacklog reports whether the request's readings are old.
+func (p *Pass) IsBacklog() bool { return p != nil && p.queue != nil && p.queue.kind != liveReadings }
+
 // Queued returns how long the request took to get in.
 func (p *Pass) Queued() time.Duration { return p.queued }
 

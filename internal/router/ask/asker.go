@@ -184,10 +184,16 @@ func (a *Asker) Write(ctx context.Context, job *gather.Write, span keys.Span) er
 	return a.config.Gatherer.Write(ctx, a.config.View.ForWrite(job.Forwarded), job, span)
 }
 
-// MayKeep reports whether a request's writes may be kept, to share packets and syncs. That pays on a busy node,
-// and in a large cluster, whose nodes have too few writes to share anything otherwise.
+// MayKeep reports whether a request's writes may be kept, to share packets and syncs. That pays on a node that is busy
+// with queries, and in a large cluster, whose nodes have too few writes to share anything otherwise.
 func (a *Asker) MayKeep(ctx context.Context) bool {
-	return (a.config.View.Large.Load() || a.config.Clock.Tempo() >= clock.Brisk) && wait.IsPatient(ctx)
+	return wait.IsPatient(ctx) && (a.config.View.Large.Load() || a.config.Clock.Tempo() >= clock.Brisk && !a.config.Admission.HasFewReads())
+}
+
+// Hurries reports whether the node leaves out the pauses between the clock's rounds. It does while few queries could use them, since a
+// loader that takes many connections in turn looks patient on each, and goes only as fast as it is answered.
+func (a *Asker) Hurries() bool {
+	return !a.config.View.Large.Load() && a.config.Clock.Tempo() < clock.Full && a.config.Admission.HasFewReads()
 }
 
 // Locate is that of choose.View.

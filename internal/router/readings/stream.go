@@ -15,6 +15,7 @@ import (
 	"shoal/internal/router/gather"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/cpu"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -150,6 +151,9 @@ func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, w
 	defer pass.Leave()
 	if s.sinceQueue = nil; pass.Waited() {
 		ctx = s.afterQueue(ctx, pass)
+	}
+	if pass.IsBacklog() {
+		ctx = wait.Impatiently(ctx)
 	}
 	return work(ctx, snapshot)
 }

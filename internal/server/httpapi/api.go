@@ -62,6 +62,8 @@ type Config struct {
 	// Spools keeps the bodies of posts that queue.
 	Spools    spool.Disk
 	AwaitTurn backend.AwaitTurn
+	// Expect, if set, is told of each post before that reads the clock.
+	Expect func()
 	// Closed, if set, returns why the node serves no client yet, or nil. Its metrics are served in any case.
 	Closed func() error
 	// Ready returns why the node is not doing its whole share, or nil, and Serving why clients would do better elsewhere.
@@ -230,6 +232,9 @@ func (a *api) catalogFor(ctx context.Context, role catalog.Role, arrived time.Ti
 	if role != catalog.IngestRole {
 		judge.Catalog, current = auth.CurrentCatalog(ctx, a.Reader, a.Schema)
 		return judge, current, nil
+	}
+	if a.Expect != nil {
+		a.Expect()
 	}
 	// A snapshot can take several steps, which must share the deadline.
 	judge, err = a.Reader.Snapshot(backend.WithArrival(ctx, backend.ArrivedAt(arrived)))

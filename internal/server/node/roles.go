@@ -218,3 +218,9 @@ func (n *Node) beat(holdsBack bool) time.Duration {
 	}
 	return n.clock.Pace(holdsBack)
 }
+
+func (n *Node) expectPost() {
+	if n.router.Hurries() {
+		n.clock.Hurry()
+	}
+}

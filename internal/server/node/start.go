@@ -321,7 +321,7 @@ func (n *Node) startServers(role *roleKeeper) error {
 	if err != nil {
 		return err
 	}
-	clients, err := poller.New(poller.Config{Prefetch: n.prefetch, Beat: n.beat, Hurry: n.clock.Hurry, Line: n.config.scheduler.Line()})
+	clients, err := poller.New(poller.Config{Prefetch: n.prefetch, Beat: n.beat, Hurry: n.clock.Hurry, Hurries: n.router.Hurries, Line: n.config.scheduler.Line()})
 	if err != nil {
 		return err
 	}
@@ -334,7 +334,7 @@ func (n *Node) startServers(role *roleKeeper) error {
 
 	n.httpServer = httpapi.NewServer(httpapi.Config{
 		Cluster: n.identity.Cluster, Node: n.ID(), Reader: n.router, Saver: &ingest.Saver{Writer: n.router, Record: n.recordNow, TableWait: n.config.TableWait}, Schema: timelySchema{n.meta, n.router, n.sign}, Monitor: n.monitor, Log: n.log, Audit: &n.audit,
-		CPU: n.config.scheduler, Memory: n.config.memory, Spools: n.spools(), AwaitTurn: n.router.AwaitTurn, Closed: n.migration.Pending,
+		CPU: n.config.scheduler, Memory: n.config.memory, Spools: n.spools(), AwaitTurn: n.router.AwaitTurn, Expect: n.expectPost, Closed: n.migration.Pending,
 		Ready: n.Ready, Serving: n.Serving, Available: n.Available, DescribeWait: n.describeWait, Around: ports.around,
 		Console: &console.Console{Node: n.ID(), Engine: n.engine, Admin: ownAdmin{n.balancer, n}, Observer: n.balancer, Schema: n.meta},
 	})

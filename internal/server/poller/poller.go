@@ -40,6 +40,8 @@ type Config struct {
 	Beat func(holdsBack bool) time.Duration
 	// Hurry, if set, is called before a batch that finds nearly all clients waiting for answers.
 	Hurry func()
+	// Hurries, if set, reports whether every batch is to be taken for such a one.
+	Hurries func() bool
 	// Line resumes the connections that rest.
 	Line *cpu.Line
 }
@@ -158,7 +160,7 @@ func (in *Intake) run() {
 			continue
 		}
 		last = now
-		next.hurried = tempo.note(now, next.conns, int(in.engaged.Load()))
+		next.hurried = tempo.note(now, next.conns, int(in.engaged.Load())) || in.config.Hurries != nil && in.config.Hurries()
 		beat := in.config.Beat(tempo.bound > 0)
 		if answered := in.start(next); next.hurried {
 			timer.Reset(beat)

@@ -17,8 +17,8 @@ const (
 	// While statements wait for longLine, or the collector marks on a node that has lately had queues, background tasks
 	// stand still. They do so for up to mostStill, which takes stillRatio times as long to regain.
 	longLine, mostStill, stillRatio = 8 * time.Millisecond, 5 * time.Second, 2
-	// readsInterval is how often the rate of reads is measured.
-	readsInterval = 250 * time.Millisecond
+	// readsInterval is how often the rate of reads is measured. It is low under fewReads a second.
+	readsInterval, fewReads = 250 * time.Millisecond, 50
 )
 
 // Allowance is the part of a node's cores that queries leave to all work that can wait: background tasks, backlogs
@@ -31,8 +31,8 @@ type Allowance struct {
 
 	mu sync.Mutex
 	// level is what the probes allow, and least what the rate of reads does, as measured at measuredAt.
-	level, least float64
-	measuredAt   time.Duration
+	level, least, rate float64
+	measuredAt         time.Duration
 	// liveLevel is like level, but only a queue that is twice as long cuts it.
 	liveLevel float64
 	// The work so far has used it up until spentUntil.
@@ -62,10 +62,18 @@ func (a *Allowance) LiveShare() float64 {
 	return max(a.shareLocked(a.runtime.Now()), a.liveLevel)
 }
 
+// HasFewReads reports whether the node has lately had no more than monitoring and a few people cause.
+func (a *Allowance) HasFewReads() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.shareLocked(a.runtime.Now())
+	return a.rate < fewReads
+}
+
 func (a *Allowance) shareLocked(now time.Duration) float64 {
 	if elapsed := now - a.measuredAt; elapsed >= readsInterval {
-		rate := float64(a.reads.Swap(0)) / elapsed.Seconds() / a.cores
-		a.least, a.measuredAt = max(halvingReads/(halvingReads+rate), leastAllowed), now
+		a.rate = float64(a.reads.Swap(0)) / elapsed.Seconds()
+		a.least, a.measuredAt = max(halvingReads/(halvingReads+a.rate/a.cores), leastAllowed), now
 	}
 	return max(a.level, a.least)
 }

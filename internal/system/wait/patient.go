@@ -46,6 +46,9 @@ func Patiently(ctx context.Context) context.Context {
 	return WithRhythm(ctx, &r)
 }
 
+// Impatiently returns the context of a request whose client is known to have more that wait.
+func Impatiently(ctx context.Context) context.Context { return WithRhythm(ctx, new(Rhythm)) }
+
 // IsPatient reports whether the request of ctx is.
 func IsPatient(ctx context.Context) bool {
 	r, found := ctx.Value(rhythmKey{}).(*Rhythm)
