@@ -62,6 +62,8 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 - [Policy apart from mechanism on the read path](read-path.md)
 - [A saturated node must still run Raft](routing-overload.md)
 - [Holding an overload back](backpressure.md)
+- [Offering large commands](offers.md)
+- [A backlog at the hardware's rate](backlogs.md)
 - [One deadline for a request](one-deadline.md)
 - [Telling a missing majority from busy nodes](missing-or-busy.md)
 - [Commits across ranges take the stamp of their decision](transactions.md)

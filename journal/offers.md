@@ -1,0 +1,33 @@
+# Offering large commands
+
+## The problem
+
+A write sent its whole command to each member of a range in turn, and again if it seemed lost. [A first load on 489 machines](figures-on-machines-0.6.0.md) so filled its three voters that it stood still.
+Large writes [took turns within a node](where-the-time-goes.md#the-first-load), which did nothing when each came through another. That page rejected asking first, wrongly: an offer can ask for room as well as for the leader.
+
+## What each step gave
+
+These are single runs of 24 s on 45 nodes with ports of 64 Mbit/s, with 200 posts of 20,000 readings at once. The nodes shared six cores of a busy machine, so the number saved follows the host. None after the first was told of a missing majority.
+
+| | Saved | Refused |
+| --- | --- | --- |
+| 0.6.0, on another day | 11, 8 | Hundreds, for want of a majority |
+| A trial on that day: six commands at a time, whose offers are not probed | 1,564, 1,695 | |
+| Windows of bytes, every command of 16 KiB, also on the way to servers | 641, 373, 999 | 321, 281, 238 |
+| A write that a leader has held follows the next without the retry budget, and offers to a node that it has not lately heard | 741 | 27 |
+| A call that stalled by a false alarm resumes, and is not sent again | 897 | 51 |
+
+The refusals were a surprise. Each move of a range hands its offers back, a flood has used up the budget, and the server then took its own silence for being cut off. The last row's gain is within the noise. Its cause showed in the refused writes' calls.
+
+On 270 one-core machines with four nodes each, a first load with 1,024 posts at once then took 9 s.
+
+## Choices
+
+| Question | Choice |
+| --- | --- |
+| How long a leader keeps an offer | Until its write's limit. The trial sent it back after 2 s, which cost it its place and two packets |
+| Probes | The trial made none, so by reasoning a lost majority would be found after 3 s. Twice a second from each node to each voter still refuses within 2 s |
+| One window or three | What is on its way bounds the port. What is unanswered bounds the log's queue, for each range so that one which waits for a seal stops no other |
+| A sender that pauses | Its invitations stop counting after 250 ms, and it gets no more until they lapse |
+| A range with no leader | A member keeps the offer for 500 ms. Refusing at once would bury it by the number of messages in place of their bytes |
+| The round trip | Always offering made a simulated large commit 40 ms later, on a slow network. So an answer gives credit for as much again, and a small cluster's nodes have some at rest |
