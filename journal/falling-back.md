@@ -41,6 +41,28 @@ A read that met a copy's lasting error is exempt, or a young copy's "snapshot to
 
 **This has not run on real machines.** There the rule allows a voter 432 reads in the first second, and then about 290 reads and probes a second. The simulation does not charge for packets, so it shows the bound and not the recovery.
 
+## A voter's ranges are late together, in 0.7.0
+
+On 270 one-core machines with 1,080 nodes, the load began while servers were loading their copies. One cell's three voters then stayed full for the 80 s until the run ended, with no fault, and all its 17 ranges failed.
+Each got 6,000 to 7,700 packets a second. Its process had 13 to 20% of the core, and the kernel and the tunnel had the rest, so no order of work inside the node could have helped.
+
+| What a voter got | Why the rules above allowed it | Change |
+| --- | --- | --- |
+| 740 reads a second, which waited in vain | Turns were by range. Each of about 400 servers read each cold range less than once a second, so every such read had its turn | A node also has one turn for each voter, every 20 ms for each server. A read that is served gives it back |
+| About 1,000 probes | Each echo, however late, allowed the next. Questions about a majority were by range | While a node's echoes take 100 ms, it is probed once in 3 ms for each server. Those questions have turns by voter too |
+| Subscriptions. By reading, up to 900 | Each late copy went through the voters, and began again after each entry | A copy that two servers cannot help asks on a grid of 500 ms, which all its node's copies share |
+
+My first guess was that no copies had been loaded. The logs showed 104 of the hot range within the first seconds.
+In the simulation, a late copy below two servers sent the voters one message in 0.9 s, where it sent six.
+
+The same load then ran on 270 other machines, whose hosts were calm. Its start had slow reads for 20 s, and then none. All voters were later stopped for a second: the worst seconds had 1,073, 1,475 and 979 ms, the next 69, and no query failed.
+**That is no fair pair,** since the hosts differed and the old build did not get that stop. The three changes were not measured apart. That build counted nodes and not servers, and its turns for reads came twice as often.
+
+A second design was built at the same time, in which each range's gap grew as its trouble lasted, up to 20 ms for each server. It left cold ranges and the probes of stuck writes unpaced, so the turns replaced it.
+Its other parts stayed: the pace also holds while a crowd of servers is loading, they share their budget for repeats, and a stuck copy reports and searches less often.
+
+The price is in clusters of hundreds of nodes. Voters that answer and do not hear each other are found out later, so reads get `53000` in place of `58000` for up to 20 ms for each server. And a copy that loses both its feeders at once waits up to a second, while its reads go to other servers.
+
 ## What is left
 
 - The returned zone's backlog filled the hot share's servers, and 141 to 144 were slow for the same reason. A third of the servers have no copies until they have loaded them again.

@@ -10,3 +10,4 @@
 6. Do fewer bare acknowledgements, or rarer rounds of the clock, give one-core servers room? A packet costs a tenth as much on one machine. 90 machines can tell, with the variants taking turns.
 7. What do a jump and a zone's loss wait for far above Veltra's load? 54 four-core machines at five times have the work of the 108 at ten, for half the price.
 8. What do garbage collections and changes of the number of threads cost a four-core machine whose host is busy? Seconds with a collection had two to five times the slow queries there, which no quiet machine shows.
+9. Before the one run on the most machines: do offers end the stall of the first load, and what does a zone's return still cost? Both showed only on hundreds of machines, and cold links only above 256, so 270 are the fewest.

@@ -163,6 +163,12 @@ func (h *Host) search(f *feed) {
 	}
 	c.searchAt = h.now + pause
 	c.attempts++
+	// If two servers have nothing newer, the range itself is late, and a hundred copies of each of its voters' ranges
+	// would keep those from recovering. So such copies turn to the voters seldom, and all of a node's in one frame.
+	belowServers := len(feeders) > 0 && !votes(described, feeders[0])
+	if c.feeder != 0 && belowServers && c.attempts >= len(feeders) {
+		c.searchAt = (h.now + 2*stalledAfter).Truncate(stalledAfter)
+	}
 }
 
 func (h *Host) askCandidate(f *feed, node topology.NodeID, hops int) {

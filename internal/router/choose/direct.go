@@ -185,10 +185,10 @@ func (d *direct) cheapest(r *Read, choice *Choice, except topology.NodeID, sprea
 	onDemand, work, fallback := d.Range(entry.Range).onDemand.Load(), d.Work(r.Query.Fragment).Get(), d.fallsBack(r, entry.Range)
 	for _, member := range entry.Range.Replicas {
 		seen := d.Peers.Of(member.Node)
-		if member.Node == except || r.Tried.has(member.Node, r.key()) || !fallback && d.isDown(r.Request, member.Node, &seen, false) {
+		if member.Node == except || r.Tried.has(member.Node, r.key()) || d.isDown(r.Request, member.Node, &seen, false) {
 			continue
 		}
-		if fallback && (d.isDownForFallback(r, entry.Range, member.Node, &seen) || !d.mayFallBack(r, entry.Range, member.Node)) {
+		if fallback && !d.mayFallBack(r, entry.Range, member.Node) {
 			continue
 		}
 		if d.hasNoRoom(r, member.Node, &seen) {

@@ -12,11 +12,11 @@ import (
 
 // When a range's copies are late or busy, hundreds of nodes run out of holders at the same moment. Their reads would fill the
 // voters, which would then close no stamps for any copy. So a node's reads fall back on the voters only as fast as those serve them.
+// A voter's ranges are late together, so that holds for each voter as it does for each range.
 
 const (
-	// A voter that serves none gets one in fallbackGap. While that lasts the gap grows with it, up to gapPerServer for each of the cluster's
-	// servers. A few hundred that each asked once a second, for each of its ranges, would keep a small machine from ever recovering.
-	fallbackGap, gapPerServer = missingAfter, 20 * time.Millisecond
+	// A voter that serves none gets one in fallbackGap.
+	fallbackGap = missingAfter
 	// One that has a majority, and is as late as the copies, gets one in lateFallbackGap until some node serves the range.
 	lateFallbackGap = 3 * fallbackGap
 	// maxFallbacks bounds how many more may go at once.
@@ -33,32 +33,16 @@ type fallbacks struct {
 	// credit lapses at lapsesAt, so that none is saved up for the next trouble.
 	credit   int
 	lapsesAt time.Duration
-	// The voters have been tried in vain from vainSince until triedAt, and are tried again after gap, if that is more than fallbackGap.
-	vainSince, triedAt, gap time.Duration
-}
-
-func (f *fallbacks) pause() time.Duration { return max(f.gap, fallbackGap) }
-
-// noteTry takes a read without credit, or a sample.
-func (f *fallbacks) noteTry(note *RangeNote, servers int, now time.Duration) {
-	if time.Duration(note.ServedAt.Load()) >= f.vainSince || now-f.triedAt > 2*max(f.pause(), lateFallbackGap) {
-		f.vainSince = now
-	}
-	f.triedAt, f.gap = now, min(now-f.vainSince, time.Duration(servers)*gapPerServer)
 }
 
 // fallbackTurn says when a member was last asked without credit, and last said that it was late. Each is 0 for never.
 type fallbackTurn struct{ askedAt, lateAt time.Duration }
 
 func (t *fallbackTurn) isDue(note *RangeNote, now time.Duration) bool {
-	gap, servedAt := note.fallbacks.pause(), time.Duration(note.ServedAt.Load())
-	if servedAt > note.fallbacks.triedAt {
-		gap = fallbackGap
+	if t.lateAt > max(t.askedAt, time.Duration(note.ServedAt.Load())) {
+		return now-t.askedAt >= lateFallbackGap
 	}
-	if t.lateAt > max(t.askedAt, servedAt) {
-		gap = max(gap, lateFallbackGap)
-	}
-	return t.askedAt == 0 || now-t.askedAt >= gap
+	return t.askedAt == 0 || now-t.askedAt >= fallbackGap
 }
 
 func (f *fallbacks) turnOf(described *topology.Range, node topology.NodeID) *fallbackTurn {
@@ -66,7 +50,8 @@ func (f *fallbacks) turnOf(described *topology.Range, node topology.NodeID) *fal
 	return &f.turns[max(nth, 0)%len(f.turns)]
 }
 
-// fallsBack reports whether a read would ask the voters in place of servers that have a copy, for all that the node knows, or of a crowd's that are yet to load it while it is late.
+// fallsBack reports whether a read would ask the voters in place of servers that have a copy, for all that the node knows,
+// or of a crowd's that are yet to load it while it is late.
 // A copy's error may be its own, so a read that has met one always gets the voters' word.
 func (d *direct) fallsBack(r *Read, described *topology.Range) bool {
 	if _, isMember := described.ReplicaOn(d.Node); isMember || r.Query.Heavy || r.Failed || !d.oneOfMany(r) {
@@ -77,29 +62,19 @@ func (d *direct) fallsBack(r *Read, described *topology.Range) bool {
 			return true
 		}
 	}
-	isCrowd := time.Duration(d.servers.Load().routes.AllServers)*gapPerServer > fallbackGap
-	return isCrowd && (r.Troubled || r.Hedges > 0 || d.Range(described).pacer.isLate(r.Now, d.lateAfter()+d.Work(r.Query.Fragment).Get()))
-}
-
-// isDownForFallback is isDown for such a read. The crowd's probes of a voter that has stalled would cost it as much as the reads.
-func (v *View) isDownForFallback(r *Read, described *topology.Range, node topology.NodeID, seen *peers.Peer) bool {
-	f := &v.Range(described).fallbacks
-	f.mutex.Lock()
-	pause := f.pause()
-	f.mutex.Unlock()
-	if pause > fallbackGap && seen.ProbedWithin(r.Now, pause) {
-		return seen.Down(r.Now, false)
+	if d.servers.Load().routes.AllServers <= peers.FullCrowd {
+		return false
 	}
-	return v.isDown(r.Request, node, seen, false)
+	return r.Troubled || r.Hedges > 0 || d.Range(described).pacer.isLate(r.Now, d.lateAfter()+d.Work(r.Query.Fragment).Get())
 }
 
 // mayFallBack reports whether such a read may ask a member now. One that an overloaded node has refused gets no credit.
 func (v *View) mayFallBack(r *Read, described *topology.Range, node topology.NodeID) bool {
-	note := v.Range(described)
+	note, hasTurn := v.Range(described), v.Peers.Of(node).HasTurn(peers.ReadTurn, r.Now)
 	f := &note.fallbacks
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.turnOf(described, node).isDue(note, r.Now) || f.credit > 0 && r.Now < f.lapsesAt && !r.Refused
+	return hasTurn && f.turnOf(described, node).isDue(note, r.Now) || f.credit > 0 && r.Now < f.lapsesAt && !r.Refused
 }
 
 // NoteFallback records that a read was sent by a Choice with Fallback.
@@ -108,9 +83,10 @@ func (v *View) NoteFallback(described *topology.Range, node topology.NodeID, now
 	f := &note.fallbacks
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if turn := f.turnOf(described, node); turn.isDue(note, now) {
+	if turn := f.turnOf(described, node); turn.isDue(note, now) && v.Peers.TakeTurn(node, peers.ReadTurn, now) {
 		turn.askedAt = now
-		f.noteTry(note, v.servers.Load().routes.AllServers, now)
+		// Its reply tells what a sample would.
+		v.Peers.TakeTurn(node, peers.SampleTurn, now)
 	} else {
 		f.credit = max(f.credit-1, 0)
 	}
@@ -125,7 +101,8 @@ func (v *View) NoteFallbackLate(described *topology.Range, node topology.NodeID,
 }
 
 // NoteFallbackServed lets another take the place of such a read, or two if it lost little to waiting.
-func (v *View) NoteFallbackServed(described *topology.Range, delay, now time.Duration) {
+func (v *View) NoteFallbackServed(described *topology.Range, node topology.NodeID, delay, now time.Duration) {
+	v.Peers.ReturnTurn(node, peers.ReadTurn)
 	f, earned := &v.Range(described).fallbacks, 1
 	if delay <= v.lateAfter() {
 		earned = 2
@@ -138,12 +115,11 @@ func (v *View) NoteFallbackServed(described *topology.Range, delay, now time.Dur
 	f.credit, f.lapsesAt = min(f.credit+earned, maxFallbacks), now+fallbackGap
 }
 
-// sampleVoters keeps up the evidence of a missing majority, which so few reads would not. Once in a gap
+// sampleVoters keeps up the evidence of a missing majority, which so few reads would not. Once in fallbackGap
 // it asks one member whether that is absent, or all of them if any has said so.
 func (v *View) sampleVoters(r *Request, key keys.Key) {
 	entry, found := v.Directory.Lookup(key)
-	servers := v.servers.Load().routes.AllServers
-	if !found || len(v.holders(key)) == 0 && servers == 0 {
+	if !found || len(v.holders(key)) == 0 && v.servers.Load().routes.AllServers == 0 {
 		return
 	}
 	note, members := v.Range(entry.Range), entry.Range.Replicas
@@ -153,15 +129,15 @@ func (v *View) sampleVoters(r *Request, key keys.Key) {
 	defer f.mutex.Unlock()
 	switch {
 	case doubtful && r.Now >= f.askAllAt:
-		f.noteTry(note, servers, r.Now)
-		f.askAllAt = r.Now + f.pause()
+		f.askAllAt = r.Now + fallbackGap
 	case !doubtful && r.Now >= f.askOneAt && len(members) > 0:
-		f.noteTry(note, servers, r.Now)
-		f.askOneAt, members = r.Now+f.pause(), members[v.Random()%uint64(len(members)):][:1]
+		f.askOneAt, members = r.Now+fallbackGap, members[v.Random()%uint64(len(members)):][:1]
 	default:
 		return
 	}
 	for _, member := range members {
-		v.probe(r, member.Node, keys.Point(key))
+		if v.Peers.TakeTurn(member.Node, peers.SampleTurn, r.Now) {
+			v.probe(r, member.Node, keys.Point(key))
+		}
 	}
 }

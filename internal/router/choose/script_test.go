@@ -157,7 +157,7 @@ func (s *scene) run() {
 
 func (s *scene) route() {
 	keeps := s.d.HasArg("keeps")
-	routes := Routes{Keeps: func(int) bool { return keeps }, Crowd: 10, Loading: []bool{s.d.HasArg("loading")}}
+	routes := Routes{Keeps: func(int) bool { return keeps }, Crowd: 10, AllServers: arg[int](s, "crowd"), Loading: []bool{s.d.HasArg("loading")}}
 	if s.d.HasArg("servers") {
 		routes.Servers = [][]topology.NodeID{s.nodes("servers")}
 	}
@@ -211,7 +211,7 @@ func (s *scene) see(node topology.NodeID) {
 			s.NoteFallbackLate(s.described("late"), node, s.now)
 		case "served":
 			s.NoteServed(s.described("served"), node, s.now)
-			s.NoteFallbackServed(s.described("served"), 0, s.now)
+			s.NoteFallbackServed(s.described("served"), node, 0, s.now)
 		case "waited":
 			s.NoteDelay(s.described("waited"), 0, true)
 		default:

@@ -261,7 +261,7 @@ func (j *readJob) answer(answered *call, body []byte) error {
 	case len(reply.Refusals) == 0:
 		delay := answered.heard - answered.sent - reply.Work
 		if j.view.NoteDelay(answered.described, delay, reply.Waited > 0); answered.fallback {
-			j.view.NoteFallbackServed(answered.described, delay, answered.heard)
+			j.view.NoteFallbackServed(answered.described, answered.node, delay, answered.heard)
 		}
 	case reply.Waited >= deadline.MaxPause:
 		// No other replica is known to be ahead, so asking one is a retry.

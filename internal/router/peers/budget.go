@@ -13,8 +13,8 @@ const (
 	// node can still make some repeats, and a busy one cannot save up for a storm.
 	restingBalance, frugalBalance = 120, 12
 	budgetMemory                  = 2 * time.Second
-	// More than fullCrowd servers share the resting level of that many, down to crowdBalance each. Their repeats all meet at the same few nodes.
-	fullCrowd, crowdBalance = 50, 40
+	// More than FullCrowd servers share the resting level of that many, down to crowdBalance each. Their repeats all meet at the same few nodes.
+	FullCrowd, crowdBalance = 50, 40
 	// probeReserve is the part of the balance that only probes may use, since one probe can
 	// end the trouble of many requests.
 	probeReserve = 3
@@ -66,8 +66,8 @@ func (b *Budget) Spend(kind Repeat, now time.Duration) bool {
 	resting, reserve := float64(restingBalance), float64(probeReserve)
 	if b.Frugal.Load() {
 		resting = frugalBalance
-	} else if crowd := b.Crowd.Load(); crowd > fullCrowd {
-		resting = max(resting*fullCrowd/float64(crowd), crowdBalance)
+	} else if crowd := b.Crowd.Load(); crowd > FullCrowd {
+		resting = max(resting*FullCrowd/float64(crowd), crowdBalance)
 	}
 	if kind == Probe {
 		reserve = 0

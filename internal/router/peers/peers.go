@@ -75,6 +75,8 @@ type Peer struct {
 	shunnedUntil            time.Duration
 	window                  window
 	credit                  credit
+	// turns holds when each kind is next due.
+	turns [turnKinds]time.Duration
 }
 
 func (p *Peer) halfLives(now time.Duration) time.Duration {
@@ -135,11 +137,6 @@ func (p Peer) Down(now time.Duration, wary bool) bool {
 // a struggling one at will would keep it from recovering.
 func (p Peer) ProbeDue(now time.Duration) bool {
 	return p.probedAt == 0 || now-p.probedAt >= min(max(minProbeGap, (p.probedAt-cmp.Or(p.probedSince, p.probedAt))/2, 4*p.RoundTrip(now)), maxProbeGap)
-}
-
-// ProbedWithin reports whether the node was last probed less than so long ago.
-func (p Peer) ProbedWithin(now, length time.Duration) bool {
-	return p.probedAt != 0 && now-p.probedAt < length
 }
 
 // Congested reports whether a window bounds the reads to the node. Otherwise it is not Full.
@@ -233,13 +230,14 @@ func (t *Table) Suspect(node topology.NodeID, since time.Duration) {
 	seen.Suspected = seen.Suspected || seen.Heard <= since
 }
 
-// TakeProbe reports whether the budget allows a probe of a node. If so, the caller sends one.
+// TakeProbe reports whether the budget allows a probe of a node, and that can bear one. If so, the caller sends it.
 func (t *Table) TakeProbe(node topology.NodeID, now time.Duration) bool {
-	if node != t.self && !t.Budget.Spend(Probe, now) {
-		return false
-	}
 	seen := t.lock(node)
 	defer t.mutex.Unlock()
+	if node != t.self && (seen.isSwamped(now) && !seen.HasTurn(probeTurn, now) || !t.Budget.Spend(Probe, now)) {
+		return false
+	}
+	t.spaceTurnLocked(seen, probeTurn, now)
 	seen.probedSince, seen.probedAt = cmp.Or(seen.probedSince, now), now
 	return true
 }

@@ -94,7 +94,7 @@ func TestANodeIsAvoidedEvenIfHedgesEndedAllItsCalls(t *testing.T) {
 }
 
 func TestACrowdOfServersSharesItsRepeats(t *testing.T) {
-	for crowd, wanted := range map[int64]int{0: restingBalance, fullCrowd: restingBalance, 2 * fullCrowd: restingBalance / 2, 1000: crowdBalance} {
+	for crowd, wanted := range map[int64]int{0: restingBalance, FullCrowd: restingBalance, 2 * FullCrowd: restingBalance / 2, 1000: crowdBalance} {
 		var budget Budget
 		budget.Crowd.Store(crowd)
 		spent := 0

@@ -216,3 +216,27 @@ func TestCopiesOfARangeThatIsStuckSendItsVotersFewFrames(t *testing.T) {
 		c.expect("a read afterwards", c.querying(4, 1, 1))
 	})
 }
+
+func TestACopyBelowServersSeldomAsksTheVotersOfALateRangeToFeedIt(t *testing.T) {
+	const below, stall = 6, 900 * time.Millisecond
+	stageStanding(t, func(c *crowd) {
+		c.node(below).server.usePlace(&place{feeders: []topology.NodeID{4, 5}, every: 1})
+		c.clients.sleep(time.Second)
+		// Its readers wait for its copy for a second, and ask no voter meanwhile.
+		load := c.startLoad(10*time.Millisecond, c.querying(below, 1, 1))
+		c.clients.sleep(time.Second)
+		c.messagesByLink = map[link]int{}
+		c.delayReaders(1, stall)
+		c.clients.sleep(stall)
+		asked := 0
+		for id := topology.NodeID(1); id <= 3; id++ {
+			asked += c.messagesByLink[link{below, id}]
+			c.node(id).diskDelay = 0
+		}
+		if asked > 1 {
+			t.Errorf("it sent the voters %d messages", asked)
+		}
+		c.clients.sleep(2 * time.Second)
+		c.stop(load, 1)
+	})
+}

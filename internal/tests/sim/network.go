@@ -41,6 +41,9 @@ func (p port) send(to topology.NodeID, message []byte) error {
 		return errUnreachable
 	}
 	message = bytes.Clone(message)
+	if c.messagesByLink != nil {
+		c.messagesByLink[link{from.id, to}]++
+	}
 	if p.unique {
 		p.from.routerMessages++
 	}

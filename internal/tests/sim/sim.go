@@ -188,6 +188,8 @@ type simulation struct {
 	weather weather
 	// replicaFrames counts those that replicas and read replicas have sent.
 	replicaFrames int
+	// messagesByLink counts all that are sent, unless it is nil.
+	messagesByLink map[link]int
 	// cuts counts the faults that block each link, and replicaCuts those that block only the replicas' frames.
 	cuts, replicaCuts map[link]int
 	// refuseMessage and loseMessage, if set, choose messages of the router that are not sent, or never arrive.
