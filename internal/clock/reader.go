@@ -252,7 +252,7 @@ func (c *Clock) nextRoundAt() time.Duration {
 	if r.pushNow {
 		return next
 	}
-	return max(next, r.sentAt+r.backOff())
+	return max(next, r.sentAt+max(r.backOff(), r.relief()))
 }
 
 // backOff doubles with each round in flight beyond a few, however many new reads wait. Keepers that

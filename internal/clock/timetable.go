@@ -141,6 +141,18 @@ func (r *reader) departure(earliest time.Duration) (time.Duration, bool) {
 	return 0, false
 }
 
+// relief is the least time from an unanswered round to the next. A timetable offers a departure every few milliseconds however late
+// the answers are, and each late one is asked for again. So relays that fell behind would get ever more questions, and stay behind.
+// It grows with the part of the usual wait that queues explain, and with the time for which no round has been answered.
+func (r *reader) relief() time.Duration {
+	if r.served >= r.sent || len(r.relays) == 0 || r.relays[r.relay].period == 0 {
+		return 0
+	}
+	const queueRatio = 3
+	queued := r.typical - 3*r.distance/2
+	return min(max(queueRatio*queued, r.sentAt-r.waitingSince, 0), maxHedgeAfter)
+}
+
 // headStart is how long before a stamp is due a node may ask for it. Its relay hears of the keepers' counters sooner, and asks them later.
 func (r *reader) headStart() time.Duration {
 	if len(r.relays) == 0 || r.relays[r.relay].period == 0 {

@@ -123,6 +123,19 @@ func TestManyRelaysMakeAReadLittleSlower(t *testing.T) {
 	}
 }
 
+func TestRelaysThatFallBehindAreAskedLess(t *testing.T) {
+	r := crowd{cores: 1, relays: 12, servers: 72, hot: 72, hotRate: 400}.start(t, 1)
+	// Other work takes most of each relay's core, in stretches.
+	for _, n := range r.relays {
+		for i := range time.Duration(20) {
+			r.after(i*25*time.Millisecond+r.upTo(5*time.Millisecond), func() { n.machine.reserve(r.now, 18*time.Millisecond) })
+		}
+	}
+	if median, p99 := r.measure(500 * time.Millisecond); median > 48*time.Millisecond || p99 > 80*time.Millisecond {
+		t.Errorf("reads took %v and up to %v", median, p99)
+	}
+}
+
 // BenchmarkCrowds reports simulated times.
 func BenchmarkCrowds(b *testing.B) {
 	for name, c := range map[string]crowd{
