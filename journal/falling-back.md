@@ -69,3 +69,26 @@ The price is in clusters of hundreds of nodes. Voters that answer and do not hea
 - A node that asks three holders reaches the voters only after about 750 ms. So its reads in an outage's first half second can end with `53000` in place of `58000`, as they did before.
 - **The 56 dead nodes were one node's stale view.** At 136.5 the meta range's leader moved its voter to a node of the returned zone, which then led. That still had them down since the cut, and recorded them as dead until 141.
   It also dealt the table at 138.1 and 140.7, as the dealer waits only 5 s after a cut. No repair of a range was recorded. A returned node should count others' silence from its return. That was not tried, since recovery and repair read the same state.
+
+## At 324 servers the pace was not enough
+
+On 270 machines, the load began 6 s after the first copies were dealt. One cell's three voters were full from then on, two thirds of it for packets, and a quarter of the queries were refused for 45 s. The cell had twice its share of the data.
+Each voter took about 1,000 reads a second and sent 2,000 replies. The servers made 115 repeats a second on each machine, which was all that their budgets allowed. The cell recovered for eight seconds, and then stuck again with its copies loaded.
+
+Every limit was one for each server and range, so the sum grew with both. Giving each share [36 servers a zone](a-zones-return.md) had made it half as large again. The figures are from the simulation, for one range whose voters do not hear each other, from 4 to 9 s into that.
+
+| What each server sent | Before | Change | After |
+| --- | --- | --- | --- |
+| Reads and probes that a voter answered in a second, while no server had a copy | 18 | Above 50 servers, the pace also holds for those once the range is late | 0.45 |
+| The same, with copies | 1.2 | The gap grows with the trouble's age, up to 20 ms for each server, and holds for probes too | 0.15 |
+| Frames of a copy that a voter feeds, to all three | 38 | After 200 ms without news, it reports only as usual, and searches ever more seldom | 6.2 |
+| Repeats of all kinds that its budget allows in a second, besides a tenth of its requests | 60 | Servers share the budget of 50, down to a third | 20 |
+
+| Option | Verdict |
+| --- | --- |
+| One pace for each voter, over all its ranges | Reasoned. A range that is only locked for a merge would use up the turns of its cell's others |
+| The long gap from the start | Reasoned. After an election of a second, a range with no copy would be out of reach for six |
+
+**It costs** this: after an outage of some seconds, a server may take as long again to read a range of which it has no copy, up to that gap. And where voters answer but do not hear each other, more of a crowd's reads end with `53000` in place of `58000`.
+
+**It leaves** the writes. In the same simulation one post that is stuck draws about ten replies a second from each voter, and a cell of 16 lines has about 100 gateways.
