@@ -69,6 +69,21 @@ func (v *View) holder(r *Read) topology.NodeID {
 	return cmp.Or(prompt, avoided)
 }
 
+// sparesVoters reports whether a server that was lately cut off should keep a read from the voters. Its links to the holders
+// are only slow to come back, and all its zone's servers would dial the hot range's voters in the same second.
+func (v *View) sparesVoters(key keys.Key, now time.Duration) bool {
+	if !v.servers.Load().routes.Rests {
+		return false
+	}
+	entry, found := v.Directory.Lookup(key)
+	for nth := range v.holders(key) {
+		if found && !votes(v.Node, entry.Range) && !v.lacks(entry.Range, nth, now) {
+			return true
+		}
+	}
+	return false
+}
+
 // lacks reports whether a range's nth holder has lately said that it has no copy.
 func (v *View) lacks(described *topology.Range, nth int, now time.Duration) bool {
 	return now < time.Duration(v.Range(described).lackingUntil[nth].Load())

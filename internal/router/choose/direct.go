@@ -45,7 +45,9 @@ func (*direct) Terms() *Terms { return &directTerms }
 
 func (d *direct) Stuck(r *Request, span keys.Span) {
 	r.add(Errand{Kind: Refresh, Span: span})
-	d.sampleVoters(r, span.Start)
+	if !d.sparesVoters(span.Start, r.Now) {
+		d.sampleVoters(r, span.Start)
+	}
 }
 
 // Cut takes one range, unless this node can serve all of a first plan at once.
@@ -172,7 +174,9 @@ func (d *direct) nearest(r *Read, local *replica.Local) (choice Choice) {
 			return Choice{Node: choice.Node, Full: choice.Full, Forward: d.passesOn(r)}
 		}
 	}
-	d.cheapest(r, &choice, choice.Node, spread, limit)
+	if r.Query.Heavy || r.Failed || !d.sparesVoters(r.key(), r.Now) {
+		d.cheapest(r, &choice, choice.Node, spread, limit)
+	}
 	return choice
 }
 

@@ -24,7 +24,7 @@ import (
 //	range at=a voters=(2,3,4) [leader=2]      the directory learns of a range, and a voter has its replica
 //	copy at=a [behind]                        the node's copy has closed the stamp of reads, or has not
 //	node [backlog=D] [zone=(2,3)] [large] [pinned] [chance=N]
-//	routes [servers=(2,3)] [holders=(5,6,7)] [loading] [keeps] [from=c later=(7,8)]   the keys from c have the later servers
+//	routes [servers=(2,3)] [holders=(5,6,7)] [loading] [rests] [keeps] [from=c later=(7,8)]   the keys from c have the later servers
 //	peer id=(2,3) [heard] [delay=D] [echo=D] [avoided] [suspected] [probed] [full] [lacks=a] [waited=a]
 //	peer id=(2,3) [fallback=a] [late=a] [served=a]   a read has fallen back on it, waited in vain, or been served
 //	refuse id=2 at=a [absent=stranded|none] [code=58000]
@@ -157,7 +157,7 @@ func (s *scene) run() {
 
 func (s *scene) route() {
 	keeps := s.d.HasArg("keeps")
-	routes := Routes{Keeps: func(int) bool { return keeps }, Crowd: 10, AllServers: arg[int](s, "crowd"), Loading: []bool{s.d.HasArg("loading")}}
+	routes := Routes{Keeps: func(int) bool { return keeps }, Crowd: 10, Rests: s.d.HasArg("rests"), AllServers: arg[int](s, "crowd"), Loading: []bool{s.d.HasArg("loading")}}
 	if s.d.HasArg("servers") {
 		routes.Servers = [][]topology.NodeID{s.nodes("servers")}
 	}

@@ -33,6 +33,8 @@ type Routes struct {
 	// Keeps says which shares the node keeps copies of, and Crowd is how many nodes of the cluster do so for each.
 	Keeps func(share int) bool
 	Crowd int
+	// Rests says that the node is a server that was lately cut off.
+	Rests bool
 	// AllServers counts those of all shares and zones, if they keep copies.
 	AllServers int
 }

@@ -70,7 +70,7 @@ func (n *Node) useShare(plan roles.Plan, live []topology.NodeID) *standingPlace 
 		}
 		return nil
 	}
-	place := &standingPlace{roles.Place{Self: n.ID(), Shares: plan.Shares, Own: plan.Own, Team: plan.Team, Live: live, Distance: n.distance}, n, plan.Rests}
+	place := &standingPlace{roles.Place{Self: n.ID(), Shares: plan.Shares, Own: plan.Own, Team: plan.Team, Lenders: plan.Lenders(), Live: live, Distance: n.distance}, n, plan.Rests}
 	if plan.Stale {
 		n.readReplicas.DropCopies("the node is cut off")
 	}

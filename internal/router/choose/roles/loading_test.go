@@ -16,7 +16,7 @@ func TestQuietNodesKeepTheirServersWhoeverHasLoaded(t *testing.T) {
 	before := c.plans()
 	for _, id := range slices.Concat(teams[1].Servers[0], teams[0].Servers[0]) {
 		c.node(id).Standing = backend.Share{Of: 2}
-		if plan := (&Planner{Self: 1}).Plan(c.now, c.known(), Traffic{}); c.node(plan.Servers[0][0]).Zone != "z0" || !reflect.DeepEqual(plan.Servers, before[1].Servers) {
+		if plan := (&Planner{Self: 1}).Plan(c.now, c.known(), Traffic{}); c.node(plan.Servers[0][0]).Zone != "z0" || !slices.Equal(plan.Servers[0][:2], before[1].Servers[0][:2]) {
 			t.Fatalf("once node %d had loaded, a node's servers went from %v to %v", id, before[1].Servers, plan.Servers)
 		}
 	}
@@ -83,6 +83,37 @@ func TestAZoneWhoseNodesAreHeardOfOneByOneKeepsItsTeam(t *testing.T) {
 		c.set(backend.NodeLive, func(node *backend.NodeStatus) bool { return node.ID <= heard })
 		if after := c.dealFor(2 * time.Second); !reflect.DeepEqual(after, before) {
 			t.Fatalf("with the nodes up to %d back, the team went from %v to %v", heard, before.Teams[1], after.Teams[1])
+		}
+	}
+}
+
+func TestNoNodeDialsAnotherZoneThatReturnsUntilThatHasItsCopies(t *testing.T) {
+	c := newCrowd(600, 1).store(420_000)
+	teams := c.deal().Teams
+	c.load(teams[0], true)
+	c.load(teams[1], true)
+	c.set(backend.NodeDead, inZone("z2"))
+	without := c.plans()
+	c.set(backend.NodeLive, inZone("z2"))
+	back := c.plans()
+	for id, plan := range without {
+		if !reflect.DeepEqual(back[id].Servers, plan.Servers) || !reflect.DeepEqual(back[id].Holders, plan.Holders) {
+			t.Fatalf("node %d went from %+v to %+v", id, plan, back[id])
+		}
+	}
+}
+
+func TestAServerThatRestsIsFedByAnotherZonesServers(t *testing.T) {
+	c := newCrowd(600, 1).store(420_000)
+	teams := c.deal().Teams
+	c.load(teams[0], true)
+	r := &topology.Range{Replicas: []topology.Replica{{Node: 17, Role: topology.Voter}}}
+	for restUntil, zone := range map[time.Duration]string{time.Hour: "z0", 0: "z2"} {
+		p := Planner{Self: teams[2].Servers[0][20], restUntil: restUntil}
+		plan := p.Plan(time.Minute, c.known(), Traffic{})
+		place := Place{Self: p.Self, Team: plan.Team, Lenders: plan.Lenders(), Live: c.known().Live, Distance: func(_, _ topology.NodeID) int { return 0 }}
+		if first := c.node(place.Feeders(r)[0]); first.Zone != zone {
+			t.Errorf("resting until %v, it is fed by %+v", restUntil, first)
 		}
 	}
 }

@@ -16,6 +16,8 @@ const (
 	plannedPercent, standingPercent = 33, 37
 	// A voter feeds up to directServers of a share itself.
 	directServers = 6
+	// A server that rests asks so many others, so many times, before it asks a voter.
+	lenders, lenderTries = 2, 3
 	// None is loaded on a machine that is over loadingBusy.
 	loadingBusy = 0.65
 	// A server is ready once it has readyPercent of its share's ranges, and stays so down to unreadyPercent.
@@ -32,6 +34,8 @@ type Place struct {
 	Own    backend.Share
 	// Team is that of the Plan.
 	Team []topology.NodeID
+	// Lenders are the servers of other zones that feed it while it rests.
+	Lenders []topology.NodeID
 	// Live is that of the Cluster.
 	Live []topology.NodeID
 	// Distance says how badly a node is placed to feed another, from 0 to 2.
@@ -47,6 +51,10 @@ func (p *Place) Keeps(r *topology.Range) bool {
 // Feeders makes a tree of the zone's servers of a share, since a frame for each would fill a voter's core. About the square root of
 // their number follow a voter, and each of the others one of those. All the ranges of a cell have the same tree, and other cells other roots.
 func (p *Place) Feeders(r *topology.Range) (feeders []topology.NodeID) {
+	if len(p.Lenders) > 0 {
+		// A whole team's snapshots of the hot range would keep its voters from closing stamps. Each is asked again, since a link takes a second to come back.
+		return slices.Repeat(p.Lenders[:min(len(p.Lenders), lenders)], lenderTries)
+	}
 	count, seat := len(p.Team), slices.Index(p.Team, p.Self)
 	if count > directServers && seat >= 0 && len(r.Replicas) > 0 {
 		lowest := slices.MinFunc(r.Replicas, func(a, b topology.Replica) int { return cmp.Compare(a.Node, b.Node) }).Node

@@ -71,14 +71,22 @@ type Plan struct {
 	Own  backend.Share
 	Team []topology.NodeID
 	// Stale says that the server has just found itself cut off. Its copies could only keep readers waiting once it is back.
-	// While it Rests, it loads only those that are being read.
-	Stale, Rests bool
+	// While its Routes say that it rests, it loads only those that are being read.
+	Stale bool
 	// Large says that the cluster has servers.
 	Large             bool
 	IsServer, IsRelay bool
 	// These are for the node's backend.NodeLoad.
 	Slow                   bool
 	RoutingMillisPerSecond float64
+}
+
+// Lenders returns those of the server's Place.
+func (p Plan) Lenders() []topology.NodeID {
+	if !p.Rests || p.Own.Of == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(p.Holders[p.Own.Nth]), func(id topology.NodeID) bool { return slices.Contains(p.Team, id) })
 }
 
 // Alone returns the plan of a node that takes its own requests to the replicas.

@@ -26,11 +26,11 @@ func (v *vantage) isUp(id topology.NodeID) bool { return v.cutOff || v.isLive(id
 // its servers then load what is hot at once, and the few that have loaded first are not buried by all nodes.
 func (v *vantage) route(plan *Plan) {
 	for nth := range v.own.Servers {
-		servers := v.order(nth, v.turn, v.isUp)
+		share := backend.Share{Nth: nth, Of: len(v.own.Servers)}
+		servers := v.servers(share)
 		if plan.Servers = append(plan.Servers, servers); plan.Shares == nil {
 			continue
 		}
-		share := backend.Share{Nth: nth, Of: len(v.own.Servers)}
 		holders, loading := servers, share != plan.Own && !v.isReady(v.own, share)
 		if !loading {
 			holders = v.holders(share)
@@ -41,6 +41,23 @@ func (v *vantage) route(plan *Plan) {
 	if own := plan.Own; own.Of > 0 {
 		plan.Keeps, plan.Crowd = func(nth int) bool { return nth == own.Nth }, len(v.own.Servers[own.Nth])*len(v.Table.Teams)
 	}
+}
+
+// servers returns those of a share that take the node's requests. It stays off another zone that is loading, if it can do without.
+// Otherwise, as a zone returned, all other nodes would dial its first servers to be heard of, and then its next.
+func (v *vantage) servers(share backend.Share) []topology.NodeID {
+	var shunned []topology.NodeID
+	isServing := func(team topology.Team) bool {
+		return v.isReady(team, share) && count(team.Servers[share.Nth], v.isUp) > 0
+	}
+	if v.Table.Shares != nil && isServing(v.own) && slices.ContainsFunc(v.others, isServing) {
+		for _, team := range v.others {
+			if !v.isReady(team, share) {
+				shunned = append(shunned, team.Servers[share.Nth]...)
+			}
+		}
+	}
+	return v.order(share.Nth, v.turn, func(id topology.NodeID) bool { return v.isUp(id) && !slices.Contains(shunned, id) })
 }
 
 func (v *vantage) holds(id topology.NodeID, share backend.Share) bool {
