@@ -92,6 +92,7 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 - [A ration for costly queries](ration.md)
 - [A node past its peak](past-the-peak.md)
 - [Refusing only a lasting overload](lasting-overload.md)
+- [An overload should cost only its excess](excess.md)
 - [One allowance for work that can wait](allowance.md)
 - [Tight cores: idle time, short lines, floods of rows and refusals](tight-cores.md)
 - [The slowest percent of queries](the-last-percent.md)

@@ -1,5 +1,7 @@
 # Refusing only a lasting overload
 
+> **Partly replaced.** The line now refuses by its length, and [judges by its answers](excess.md) whether that pays.
+
 ## The problem
 
 A node refused at most every second statement, and only after 200 ms. So it disposed of about 1.5 times its peak, the rest queued in clients' pools, and soon no answer came within 2 s.

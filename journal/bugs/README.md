@@ -73,6 +73,11 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Many large posts at once saved next to nothing](many-large-posts-at-once-saved-nothing.md): G802
 - [A thousand large transactions committed almost none](a-thousand-large-transactions-committed-almost-none.md)
 
+## Overload
+
+- [Clients that reconnect at their timeout kept a node down](reconnecting-clients-kept-a-node-down.md)
+- [A starved cluster refused for as long as its load lasted](a-full-server-got-no-window.md)
+
 ## The benchmark
 
 - [The benchmark reported a sound store as failing](the-benchmark-reported-a-sound-store-as-failing.md): G801
