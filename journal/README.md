@@ -30,6 +30,7 @@ An entry whose design is gone, wholly or in part, says so at its top. Older entr
 
 - [Reading the clock cheaply](clock.md)
 - [One pause for a read of the clock](timetables.md)
+- [Whose machine the slowest queries wait for](held-machines.md)
 - [The lead: from a fixed 75 ms to what each range needs](lead.md)
 - [Closing without the disk](closing.md)
 - [What makes closing late on separate machines](late-closing.md)

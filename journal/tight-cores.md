@@ -74,3 +74,36 @@ A small pool still hides its queue. It could be told from `pgbench` by connectio
 | [Rarer collections on a busy node](attempts/rarer-collections-on-tight-cores.patch) | A collection takes 30% of a core for 110 to 400 ms, and about half of the slow seconds had one. But the patch left their number at 43, and I did not find out why |
 | I took `quality-hold`'s tail for the queueing of pages of 16 panels | With single queries it had 108. Its slow seconds are the first ten after the load, and the jumps |
 | Folding the timetable of refusals, the turnstile and the write queues into `Admit` | Not done. By reading, each bounds something that the line's gate does not see, such as refusals by other nodes |
+
+## Collections and upkeep, in 0.7.0
+
+**The target is still missed.** I laid `perf`'s samples of each node beside the times of its slow queries. In `quality-hold` on a shared machine, the slowest 2% met collections for 8% of their time, page faults for 7, and seals and saves for 12.
+
+| Seen | Change | By itself |
+| --- | --- | --- |
+| A node marked for 3% of the time, every 4 s. Less garbage would not have helped, since the room for it followed its rate | With one or two cores, garbage may take a sixteenth of the memory budget, up to 256 MiB | A collection every 8 s. The earlier attempt probably counted those of the preload, which do not change |
+| A quarter of all garbage was a save's five lists, grown step by step for each save | They are sized once, and kept while saves follow each other | 58 allocations in place of 142 for a large column |
+| Background work took turns of up to 4 ms while it was to stand still, and went on during marking | It stands still from a line of 8 ms, and while a node with queues marks. Its turns are then short | With the two above, collections and faults fell from 15% of the slowest queries' time to 5, in one run each |
+| The allowance needs five to nine probes to shrink, and until then upkeep takes a third of a lone core | A background task rests at once while statements wait for the last core | Not measured apart |
+| After a load, the sealer visited every column ten times a second: 3% of a core in `solar-farms` | Until its backlog presses, it rests up to 200 times as long as that took | Not measured apart |
+
+Six clusters ran side by side on 32 quiet cores, for 20 s with seed 1. The first two rows were three runs in turn. The others had old and new side by side, under `perf`.
+
+| Workload and scale | Cores | Worst 10 s before | Now | p99 before; now |
+| --- | --- | --- | --- | --- |
+| `wind-parks`, 0.75 | 1.8 | 38, 38, 37 | 32, 32, 44 | 29, 38, 33; 30, 23, 27 |
+| `solar-farms`, 0.15 at 4,500 queries a second | 1.7 | 210, 131, 264 | 117, 140, 246 | 202, 120, 250; 96, 130, 224 |
+| `data-halls`, 0.5 | 2.2 | 152 | 60 | 95; 53 |
+| `quality-hold`, 0.9 | 2.55 | 635 | 1,130 | 602; 1,114. Within the node, 56; 50 |
+| Those two while the host withheld two cores | 2.5 | 2,523; 75,160 failed | 2,327; 53,129 failed | |
+
+So the ranges overlap, and only `data-halls` looks like a clear gain, in one run. `quality-hold` was 85% busy, and its queries waited in the generator for connections.
+The three nodes of the first two rows took 0.1 to 0.2 GiB more, of 1.75. Four more workloads in those runs, and `rolling-mills` in the others, were cut off by my time limits before they reported.
+
+### What stands in the way
+
+- **Marking.** In `data-halls`, the four largest spells were collections, and had 1,380 of the 2,210 queries of over 20 ms. Go gives its marker a quarter of a lone core for 250 ms, and has no way to make it wait. Three more spells were Pebble's, with 270.
+- **`solar-farms` asks for more than the cores.** Every ten seconds, one has 2.35 times the mean rate of queries and four seconds' writes. Nodes that are three quarters busy would need 175% of their cores for it.
+- **The queries themselves.** In `quality-hold`'s spells, statements and scans had 50 to 65% of the core, and upkeep under 15. A third of a statement is the kernel's sending of its answer.
+
+[Putting a cached column's texts in one object with no pointers](attempts/texts-that-need-no-marking.patch) cut marking by a quarter at most, in one pair of runs whose stolen time differed by as much. That is not worth unsafe code.

@@ -65,6 +65,24 @@ The review's spacing put four-core relays on 0.75 where they had 0.5, and took b
 The clock's messages rise by a sixth to a third. On 490 machines the busiest keeper goes from 25% of its core to 32, and the busiest relay from 29 to 42. On 108 that relay goes from 1.1 cores to 1.25.
 With pauses of about 15 in place of 3, the p99 on 490 falls from 41 to 31. The model knows no bare acknowledgements, of which more links have more.
 
+### Relays that cannot keep up
+
+On 270 machines with that tuning, a zone's loss had a p99 of 291. The typical read took 110 for a tenth of a second, while the relays sent half as many packets again over that second, and their hosts began to hold them.
+My model of the loss had missed it, because clients did not repeat their queries there, and relays had their machines to themselves.
+[With both](attempts/relays-that-fall-behind.patch), and 270 µs for a packet, it showed the same, and that **the tuning had made it worse.** Cells are the p50 and p99, over three seeds.
+
+| Change | Calm | The half second of the loss | The next |
+| --- | --- | --- | --- |
+| 0.6.0 | 16.3, 36 | 51, 92 | 17.5, 35 |
+| The tuning | 13.8, 29 | 157, 244 | 27, 219 |
+| With the least gap again | 14.6, 29 | 85, 156 | 16.5, 70 |
+| A relay's signs of life, second relays and the turn to all of them come later or go | 13.7, 29 | 97, 184 | 18.4, 147 |
+| A pause of 4 for each round in flight past two | 13.8, 29 | 86, 172 | 15.7, 71 |
+| A pause of three times the part of the usual wait that queues explain | 13.8, 30 | 65, 193 | 15.3, 33 |
+| **That, and at least the time for which nothing has been answered** | 14.1, 30 | 43, 94 | 15.1, 30 |
+
+The fourth row adds nothing to the last. Where relays have room, the last costs 0.1 in the median and 0.7 in the p99, on one-core and on four-core machines. It was checked only in the model.
+
 ## The rules in detail, as of 0.6.0
 
 ### Relays
