@@ -14,7 +14,7 @@ The six cores for this were shared with a host that withheld up to a third, so t
 
 | Seen | Cause | Change | By itself |
 | --- | --- | --- | --- |
-| The returned servers routed 7% of the requests | They had no share until 10 s after the return, and were passed over until half had 90% of it | A server keeps its share and its zone's nodes. It loads what is read at once, and rests only from the others | They routed 30, 33 and 33% from 6 to 16 s after it. The hot range was loaded 1 to 2 s after the return, in place of 10 to 25 |
+| The returned servers routed 7% of the requests | They had no share until 10 s after the return, and were passed over until half had 90% of it | A server keeps its share and its zone's nodes. It loads what is read at once, and rests only from the others | They routed 27 to 33% from 6 to 16 s after it. The hot range was loaded 1 to 2 s after the return, in place of 10 to 25 |
 | On 90 machines, queries failed for 6 s with no fault. All nodes dialled seven servers | One zone's team became half ready before the others, and so got every zone's requests | The same: who has loaded no longer decides where a quiet node sends | The next run there had no such second. Its warm-up's p99 was 77 to 444 in the nodes, where it had been 305 to 1,624. That run also had a sixth less load, and the clock's tuning |
 | 4% of the queries were refused while copies first loaded | A server routes its own clients' reads, and with no holders all 360 of other shares asked the hot range's three voters. This is from reading | They hand such reads to the share's servers | In the simulation the voters serve none. Not run on hundreds of machines |
 | 48 servers had to carry the hot spot without a zone, at 367 queries a second each | A share was sized for three zones | 36 cores of servers a zone in place of 24, where machines are spare | 245 each, by arithmetic. It costs half as many copies again, which 90 machines had no room for |
@@ -37,7 +37,20 @@ That is little, but it comes when two zones are at their fullest, and a third of
 | 65 | The meta range's five voters. A node that is cut off was always dialling most of them | Its background calls ask one at a time |
 | Three for each node, every 2 to 3 s of the cut | The seeds. Up to 128 nodes, any failed dial made a node greet them | Above 16 nodes, only one that is out of touch does |
 
-BENCH
+The changes for links were not timed by themselves.
+
+## On 270 machines, the burst is at the hot range's voters
+
+With all the changes above, 1,080 nodes ran half of `veltra`, and a zone was cut off for 45 s. No query failed, and the return was slow for three seconds: 428, 913 and 383. The table was dealt once, 2 s after it.
+About 22,000 links were made, 20 for each node. A machine with servers that had stayed was still 31% idle. But 95% of the slow reads were of the hot range, which closed its stamps 200 to 300 late for all zones, and eight machines with voters were full.
+
+| What met at those voters | Change | Seen on 72 local nodes |
+| --- | --- | --- |
+| The 36 returned servers of the share wanted 2.2 MB each. Those whose feeder in the tree took 200 ms to begin went to a voter, and loads took 470 to 1,190 | While it rests, each takes its copy from another zone's server, a different one for each | Every such load came from a server, most in 10 to 45 |
+| All 108 returned servers read and probed them, since their links to the holders were not back yet. This is from reading | While it rests, a server keeps off the voters unless the holders lack the range | |
+| And at the returned servers, every other node dialled the first to be heard of, and then the next | Other zones turn to a team only once it has loaded | |
+
+These three were not measured on separate machines by the time of writing.
 
 ## Options that were not built
 
@@ -59,7 +72,8 @@ BENCH
 ## What stands in the way
 
 - **Room.** On 90 machines at 12,000 queries a second, the 22 machines with servers in two zones were full at about 750 requests a second each, two thirds of it for packets, while those with voters were half idle. No handling of the return helps there.
-- **Handshakes.** A returned node still makes about ten.
+- **Handshakes.** Gossip's new neighbours take about five for each returned node, and each returned server needs a link to every leader that it writes to.
+- **The start of repair.** On the 270 machines, its first two seconds had 90 moves, 12 full machines, and a p99 of 240 and 274. That was not traced.
 - **Jumps without standing copies.** On 54 four-core machines, a snapshot began 90 ms after a jump, and took 77 to 150 to reach all nodes, from a voter that was flooded meanwhile.
 
 ## Tests that changed

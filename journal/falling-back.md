@@ -60,6 +60,16 @@ The same load then ran on 270 other machines, whose hosts were calm. Its start h
 
 A second design was built at the same time, in which each range's gap grew as its trouble lasted, up to 20 ms for each server. It left cold ranges and the probes of stuck writes unpaced, so the turns replaced it.
 Its other parts stayed: the pace also holds while a crowd of servers is loading, they share their budget for repeats, and a stuck copy reports and searches less often.
+These are its figures in the simulation, for each server and one range whose voters had not heard each other for some seconds.
+
+| In a second | Before | After |
+| --- | --- | --- |
+| A voter's replies, while no server has a copy | 18 | 0.45, with the growing gap |
+| A voter's replies, with copies | 1.2 | 0.15, likewise |
+| Frames to the voters from a copy that one of them feeds | 38 | 6.2 |
+| Repeats that the budget allows, besides a tenth of the requests. On the 270 machines it was always spent | 60 | 20 |
+
+There, one post that is stuck still draws about ten replies a second from each voter, and a cell of 16 lines has about 100 gateways.
 
 The price is in clusters of hundreds of nodes. Voters that answer and do not hear each other are found out later, so reads get `53000` in place of `58000` for up to 20 ms for each server. And a copy that loses both its feeders at once waits up to a second, while its reads go to other servers.
 
@@ -68,27 +78,4 @@ The price is in clusters of hundreds of nodes. Voters that answer and do not hea
 - The returned zone's backlog filled the hot share's servers, and 141 to 144 were slow for the same reason. A third of the servers have no copies until they have loaded them again.
 - A node that asks three holders reaches the voters only after about 750 ms. So its reads in an outage's first half second can end with `53000` in place of `58000`, as they did before.
 - **The 56 dead nodes were one node's stale view.** At 136.5 the meta range's leader moved its voter to a node of the returned zone, which then led. That still had them down since the cut, and recorded them as dead until 141.
-  It also dealt the table at 138.1 and 140.7, as the dealer waits only 5 s after a cut. No repair of a range was recorded. A returned node should count others' silence from its return. That was not tried, since recovery and repair read the same state.
-
-## At 324 servers the pace was not enough
-
-On 270 machines, the load began 6 s after the first copies were dealt. One cell's three voters were full from then on, two thirds of it for packets, and a quarter of the queries were refused for 45 s. The cell had twice its share of the data.
-Each voter took about 1,000 reads a second and sent 2,000 replies. The servers made 115 repeats a second on each machine, which was all that their budgets allowed. The cell recovered for eight seconds, and then stuck again with its copies loaded.
-
-Every limit was one for each server and range, so the sum grew with both. Giving each share [36 servers a zone](a-zones-return.md) had made it half as large again. The figures are from the simulation, for one range whose voters do not hear each other, from 4 to 9 s into that.
-
-| What each server sent | Before | Change | After |
-| --- | --- | --- | --- |
-| Reads and probes that a voter answered in a second, while no server had a copy | 18 | Above 50 servers, the pace also holds for those once the range is late | 0.45 |
-| The same, with copies | 1.2 | The gap grows with the trouble's age, up to 20 ms for each server, and holds for probes too | 0.15 |
-| Frames of a copy that a voter feeds, to all three | 38 | After 200 ms without news, it reports only as usual, and searches ever more seldom | 6.2 |
-| Repeats of all kinds that its budget allows in a second, besides a tenth of its requests | 60 | Servers share the budget of 50, down to a third | 20 |
-
-| Option | Verdict |
-| --- | --- |
-| One pace for each voter, over all its ranges | Reasoned. A range that is only locked for a merge would use up the turns of its cell's others |
-| The long gap from the start | Reasoned. After an election of a second, a range with no copy would be out of reach for six |
-
-**It costs** this: after an outage of some seconds, a server may take as long again to read a range of which it has no copy, up to that gap. And where voters answer but do not hear each other, more of a crowd's reads end with `53000` in place of `58000`.
-
-**It leaves** the writes. In the same simulation one post that is stuck draws about ten replies a second from each voter, and a cell of 16 lines has about 100 gateways.
+  It also dealt the table at 138.1 and 140.7, as the dealer waits only 5 s after a cut. No repair of a range was recorded. A returned node should count others' silence from its return. [0.7.0 does](a-zones-return.md), and keeps a returned zone's servers at work.
