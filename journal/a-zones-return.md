@@ -50,7 +50,10 @@ About 22,000 links were made, 20 for each node. A machine with servers that had 
 | All 108 returned servers read and probed them, since their links to the holders were not back yet. This is from reading | While it rests, a server keeps off the voters unless the holders lack the range | |
 | And at the returned servers, every other node dialled the first to be heard of, and then the next | Other zones turn to a team only once it has loaded | |
 
-These three were not measured on separate machines by the time of writing.
+The start of repair had two slow seconds there, of 240 and 274, with 90 moves and 12 full machines. A node took one voter at a time, but up to seven in a second.
+In the loss of a zone, a busy node now takes about one line's range a second for each core. By arithmetic that makes the repair there last about 10 s in place of 3, after the 20 of `--dead-after`. History is still copied at `shoal.repair_rate`.
+
+These four changes had not run on separate machines at the time of writing.
 
 ## Options that were not built
 
@@ -73,7 +76,7 @@ These three were not measured on separate machines by the time of writing.
 
 - **Room.** On 90 machines at 12,000 queries a second, the 22 machines with servers in two zones were full at about 750 requests a second each, two thirds of it for packets, while those with voters were half idle. No handling of the return helps there.
 - **Handshakes.** Gossip's new neighbours take about five for each returned node, and each returned server needs a link to every leader that it writes to.
-- **The start of repair.** On the 270 machines, its first two seconds had 90 moves, 12 full machines, and a p99 of 240 and 274. That was not traced.
+
 - **Jumps without standing copies.** On 54 four-core machines, a snapshot began 90 ms after a jump, and took 77 to 150 to reach all nodes, from a voter that was flooded meanwhile.
 
 ## Tests that changed

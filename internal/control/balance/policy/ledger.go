@@ -26,6 +26,9 @@ const (
 	// A zone that returns has all its voters to take back, and no range is short of one meanwhile.
 	// So a node takes one in every refillEvery, for each of its cores. One that weighs less than refillWeight counts in proportion.
 	refillEvery, refillWeight = 6 * time.Second, 10_000
+	// After the loss of a zone, all the others' voters give and take at once, when they have half as many reads again.
+	// So a node whose machine is over pacedBusy then takes a repair in every repairEvery, likewise.
+	repairEvery, pacedBusy = time.Second, 0.3
 )
 
 // claimEcho is how long a finished move takes to show in a node's own figures. A replica's
@@ -115,8 +118,8 @@ type Ledger struct {
 	// spentUntil is when the node's budget for moves will be whole again.
 	spentUntil    time.Duration
 	relievedUntil time.Duration
-	// nextRefill is when it may take another voter for the zones' sake.
-	nextRefill time.Duration
+	// nextRefill is when it may take another voter for the zones' sake, and nextRepair for a repair.
+	nextRefill, nextRepair time.Duration
 }
 
 type ledgerEntry struct {
@@ -170,7 +173,7 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 	case claim.Purpose == ForPeers:
 		helps = true
 	case claim.Purpose == ForRepair:
-		helps = repairs < maxRepairs
+		helps = repairs < maxRepairs && (l.nextRepair <= now || claim.effort() < 1)
 	case claim.Purpose == ForZones:
 		helps = repairs < maxRepairs && l.nextRefill <= now
 	case claim.Purpose == ForRelief:
@@ -192,14 +195,25 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 	if side == Target && claim.budgeted() {
 		l.spentUntil = max(l.spentUntil, now) + moveEvery
 	}
-	if claim.Purpose == ForZones {
-		l.nextRefill = now + refillEvery*time.Duration(min(claim.Weight, refillWeight))/refillWeight/time.Duration(max(own.Cores, 1))
-	}
+	l.pace(now, claim, own, c)
 	if l.entries == nil {
 		l.entries = map[topology.RangeID]ledgerEntry{}
 	}
 	l.entries[claim.Range] = ledgerEntry{Claim: *claim, side: side, expires: now + claimLife}
 	return true
+}
+
+// pace sets when the node may take the next voter like one that it has just admitted.
+func (l *Ledger) pace(now time.Duration, claim *Claim, own backend.NodeLoad, c *Cluster) {
+	after := func(every time.Duration) time.Duration {
+		return now + every*time.Duration(min(claim.Weight, refillWeight))/refillWeight/time.Duration(max(own.Cores, 1))
+	}
+	switch {
+	case claim.Purpose == ForZones:
+		l.nextRefill = after(refillEvery)
+	case claim.Purpose == ForRepair && claim.effort() == 1 && c.outage && own.MachineBusy > pacedBusy:
+		l.nextRepair = after(repairEvery)
+	}
 }
 
 // Renew keeps the claim of a step that is under way from lapsing.

@@ -38,3 +38,21 @@ func TestTinyRangesAreRepairedSeveralAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABusyNodePacesRepairsAndOnlyInAnOutage(t *testing.T) {
+	for _, c := range []struct {
+		outage bool
+		busy   float64
+		paced  bool
+	}{{true, 0.5, true}, {true, 0.1, false}, {false, 0.5, false}} {
+		var ledger Ledger
+		admit := func(now time.Duration, id topology.RangeID) bool {
+			claim := &Claim{Range: id, Purpose: ForRepair, Weight: refillWeight, Sensors: refillWeight}
+			defer ledger.Release(now, id, Target, true)
+			return ledger.Admit(now, claim, Target, backend.NodeLoad{Cores: 1, MachineBusy: c.busy}, &Cluster{outage: c.outage})
+		}
+		if first, soon, later := admit(0, 2), admit(repairEvery/2, 3), admit(repairEvery, 4); !first || soon == c.paced || !later {
+			t.Errorf("%+v: it admitted %t, %t and %t", c, first, soon, later)
+		}
+	}
+}
