@@ -13,7 +13,8 @@ const (
 	// node can still make some repeats, and a busy one cannot save up for a storm.
 	restingBalance, frugalBalance = 120, 12
 	budgetMemory                  = 2 * time.Second
-	// More than FullCrowd servers share the resting level of that many, down to crowdBalance each. Their repeats all meet at the same few nodes.
+	// FullCrowd is the most servers that each have the resting level. More share theirs, down to crowdBalance each,
+	// since their repeats all meet at the same few nodes.
 	FullCrowd, crowdBalance = 50, 40
 	// probeReserve is the part of the balance that only probes may use, since one probe can
 	// end the trouble of many requests.

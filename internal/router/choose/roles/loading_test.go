@@ -14,9 +14,15 @@ func TestQuietNodesKeepTheirServersWhoeverHasLoaded(t *testing.T) {
 	c := newCrowd(600, 1).store(840_000)
 	teams := c.deal().Teams
 	before := c.plans()
+	// Only those of another zone that is loading may be left out.
+	staysInZone := func(now, earlier []topology.NodeID) bool {
+		isFar := func(id topology.NodeID) bool { return c.node(id).Zone != "z0" }
+		return !isFar(now[0]) && slices.Equal(now[:2], earlier[:2]) &&
+			slices.Equal(slices.DeleteFunc(slices.Clone(now), isFar), slices.DeleteFunc(slices.Clone(earlier), isFar))
+	}
 	for _, id := range slices.Concat(teams[1].Servers[0], teams[0].Servers[0]) {
 		c.node(id).Standing = backend.Share{Of: 2}
-		if plan := (&Planner{Self: 1}).Plan(c.now, c.known(), Traffic{}); c.node(plan.Servers[0][0]).Zone != "z0" || !slices.Equal(plan.Servers[0][:2], before[1].Servers[0][:2]) {
+		if plan := (&Planner{Self: 1}).Plan(c.now, c.known(), Traffic{}); !slices.EqualFunc(plan.Servers, before[1].Servers, staysInZone) {
 			t.Fatalf("once node %d had loaded, a node's servers went from %v to %v", id, before[1].Servers, plan.Servers)
 		}
 	}
