@@ -104,6 +104,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A burst from Kafka was set aside](a-burst-from-kafka-was-set-aside.md)
 - [A session's former holder brought deleted readings back](a-sessions-former-holder-brought-readings-back.md)
 - [Values were parted from their statuses](values-were-parted-from-their-statuses.md)
+- [Finalizing stopped senders with statuses of their own](finalizing-stopped-senders-with-their-own-statuses.md)
 - [Counts, shifts and areas were taken for doubts](counts-shifts-and-areas-were-taken-for-doubts.md)
 - [Deferred lines stopped all of MQTT's messages](deferred-lines-stopped-all-mqtt-messages.md)
 - [A long line was kept twice, and copied often](a-long-line-was-kept-twice.md)

@@ -112,6 +112,18 @@ func TestAPostedValueWithAStatusThatNoRuleKnowsIsSetAside(t *testing.T) {
 	postSteps(t, cluster, statusStep{"grades", "@,quality=B n=1 1\n@,quality=Bad n=2 2", 204, "n 1 B; n 2 bad"})
 }
 
+func TestFinalizingStopsNoSenderWhoseStatusNoRuleKnows(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 1, nodetest.Unfinalized)
+	postSteps(t, cluster, statusStep{"d", "@,quality=A n=1 1", 204, "n 1 A"})
+	cluster.Finalize(0)
+	postSteps(t, cluster, statusStep{"d", "@,quality=B n=2 2\n@,quality=Bad n=3 3", 204, "n 1 A; n 2 B; n 3 bad"})
+	queryText(t, cluster.Connect(0), "ALTER TABLE readings RESET (good_statuses)")
+	// Finalizing again changes nothing.
+	cluster.Finalize(0)
+	postSteps(t, cluster, statusStep{"strict", "@,quality=A n=1 1", 400, "n 1 doubtful status"})
+}
+
 func TestAValueThatIsOlderThanABadLineIsNotSavedWithoutItsStatus(t *testing.T) {
 	for options, want := range map[string]string{
 		"RESET (late_readings)":         "m 1 Good; n 8 Good; n 7 late; n -1 bad",

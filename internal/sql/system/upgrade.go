@@ -36,6 +36,7 @@ var finalizing = []upgradeStep{
 	{version.V7, keepAccess},
 	{version.V8, func(s Session) (catalogEdit, error) { return s.ReviseOldViews, nil }},
 	{version.V8, func(s Session) (catalogEdit, error) { return s.LeaseClaims() }},
+	{version.V8, func(Session) (catalogEdit, error) { return (*catalog.Catalog).KeepStatuses, nil }},
 }
 
 // finalizeUpgrade raises the cluster's version to the newest that any member supports. The meta range refuses that unless all do.

@@ -74,6 +74,20 @@ func TestAllDataIsRestoredEvenIfAViewOrADefaultCannotBe(t *testing.T) {
 	}
 }
 
+func TestOnlyAnEarlierBackupsTablesTakeAnyStatusForGood(t *testing.T) {
+	t.Parallel()
+	const lenient = "SELECT coalesce(string_agg(name, ' ' ORDER BY name), '') FROM shoal.definitions WHERE statement LIKE '%good_statuses = ''*''%'"
+	for want, source := range map[string]*nodetest.Cluster{
+		"readings.good_statuses text_readings.good_statuses": nodetest.Start(t, 1, nodetest.Unfinalized),
+		"": nodetest.Start(t, 1),
+	} {
+		_, restored, err := restoreNew(t, backUp(t, source))
+		if got := valueOf(t, restored, lenient); err != nil || got != want {
+			t.Errorf("got %q and %v, want %q", got, err, want)
+		}
+	}
+}
+
 func TestARestoreCountsItsReadings(t *testing.T) {
 	source := nodetest.Start(t, 1)
 	mustRun(t, source.Connect(0), "INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(n), n FROM generate_series(1, 77) n")

@@ -49,6 +49,9 @@ func (s *schemaMaker) try(ctx context.Context, connection *pgx.Conn) error {
 			return err
 		}
 		s.found, s.canOwe = existing, cluster >= version.V8
+		if cluster >= version.V8 {
+			s.manifest.keepStatuses()
+		}
 		return s.make(ctx, connection)
 	}
 	if err = s.dropOwnViews(ctx, connection, existing); err == nil {
