@@ -85,6 +85,8 @@ func TestACountOrAShiftPutsNoReadingInDoubt(t *testing.T) {
 		"that shift after noon":         {[][2]string{at("13", `"shift": "AM"`), at("12", `"shift": "AM"`)}, true},
 		"noon":                          {[][2]string{at("12", `"m": "PM"`)}, true},
 		"midnight on a clock of twelve": {[][2]string{at("11", `"m": "AM"`), at("12", `"m": "AM"`)}, false},
+		"a clock from 0 to 11":          {[][2]string{at("00", `"m": "午前"`), at("05", `"m": "午後"`)}, false},
+		"noon on such a clock":          {[][2]string{at("00", `"m": "PM"`)}, false},
 		"a shift beside such a clock":   {[][2]string{at("05", `"shift": "AM", "m": "PM"`)}, false},
 	} {
 		for _, shape := range []string{shapes[0], shapes[1], shapes[2], shapes[7]} {

@@ -76,13 +76,13 @@ func (f *JSONFormat) noteMeridiem(m meridiem) {
 }
 
 // changingMeridiem returns one of the message's that would make another time of a local one, or nil. A key that has stood beside
-// an hour which no clock of twelve shows, as a shift's does, is no part of its sender's times.
+// an hour which no clock of twelve shows, as a shift's does, is no part of its sender's times. Some such clocks show 0, as Japan's do.
 func (f *JSONFormat) changingMeridiem(local int64) *meridiem {
 	const noon = 12
 	hour := time.UnixMicro(local).UTC().Hour()
 	for i, m := range f.meridiems {
 		isApart := mix(mix(hashNames(f.Table, &f.m.Source.names), xxhash.Sum64String(m.key)), noon)
-		if hour == 0 || hour > noon {
+		if hour > noon {
 			f.Memory.note(isApart)
 		} else if m.isPM != (hour == noon) && !f.Memory.knows(isApart) {
 			return &f.meridiems[i]
