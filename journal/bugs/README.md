@@ -102,10 +102,12 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Connectors acknowledged messages that they kept nowhere](connectors-acknowledged-what-they-kept-nowhere.md): K815, O820
 - [A Kafka record's time depended on its neighbours](a-kafka-records-time-depended-on-its-neighbours.md): K801 to K803, O809
 - [A burst from Kafka was set aside](a-burst-from-kafka-was-set-aside.md)
+- [A rewind past deleted records doubled readings](a-rewind-past-deleted-records-doubled-readings.md)
 - [A session's former holder brought deleted readings back](a-sessions-former-holder-brought-readings-back.md)
 - [Values were parted from their statuses](values-were-parted-from-their-statuses.md)
 - [Finalizing stopped senders with statuses of their own](finalizing-stopped-senders-with-their-own-statuses.md)
 - [Counts, shifts and areas were taken for doubts](counts-shifts-and-areas-were-taken-for-doubts.md)
+- [An afternoon was saved as a morning](an-afternoon-was-saved-as-a-morning.md)
 - [Deferred lines stopped all of MQTT's messages](deferred-lines-stopped-all-mqtt-messages.md)
 - [A long line was kept twice, and copied often](a-long-line-was-kept-twice.md)
 - [Kafka's keys and envelopes were guessed at](kafkas-keys-and-envelopes-were-guessed.md): P801, O807, O808

@@ -23,7 +23,7 @@ Times only rise with what a reader knows, so a reader that starts at the root fi
 
 **Left.** If the broker has deleted or compacted the record that moved a reading on, a rewind gives that reading the formula's time. It is then rejected, or doubled in a table that stores late readings, as a rewind into any millisecond could in 0.6.0.
 So can a rewind by hand into the midst of over 100,000 offsets in which one sensor had more than a reading for each microsecond. The bytes that decided the time are gone from the broker, so only the cluster could tell, as in the first option.
-`TestARewindPastRecordsThatAreGoneDoublesNoReadingOfABurst` is expected to fail.
+[A later fix](a-rewind-past-deleted-records-doubled-readings.md) covers the records that a retention deletes.
 
 **Tests.** `TestABurstWithNoTimesIsStoredWhole`, `TestABurstIsAccountedForOnceWhereverReadingResumes`, `TestAMemberThatLooksBackToTheRootFindsTheSameTimes` and `TestAReadingIsSetAsideIfALaterOneOfItsMillisecondIsOutOfReach`.
 The fault tests' ledger now demands every record, at its exact microsecond.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/values/topology"
 )
 
@@ -18,6 +19,8 @@ type WriteOptions struct {
 	// It brings back no reading that was deleted after HeldSince or, if that is 0, shortly before.
 	Undated   int64
 	HeldSince topology.Stamp
+	// NotLate has the times at which a late reading is rejected, even by a table that stores those.
+	NotLate []scan.Window
 	// Charge, if it is set, is asked before WriteTogether holds that many bytes of one device at once.
 	Charge func(bytes int) error
 	// Turn spares the first batch its wait for room.

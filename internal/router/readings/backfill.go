@@ -136,7 +136,8 @@ func (s *readingStream) planRound(ctx context.Context, snapshot backend.Snapshot
 		return nil, err
 	}
 	b.terms.Guard = s.guard()
-	inTurn(b.task, func() { b.decide(rules{tables: snapshot.Catalog, backfills: s.backfills}, sorted, verdicts) })
+	by := rules{tables: snapshot.Catalog, backfills: s.backfills, notLate: s.options.NotLate}
+	inTurn(b.task, func() { b.decide(by, sorted, verdicts) })
 	switch {
 	case s.doubtful:
 		// A command may have been applied unseen, so this one also gives way to overwrites, which may have been of its own readings.

@@ -110,7 +110,8 @@ func (s *readingStream) withholdStatuses(ctx context.Context, snapshot backend.S
 	s.checked = max(s.checked, snapshot.Stamp)
 	verdicts, err := s.compare(ctx, command.Terms{Checked: max(s.checked, s.highest)}, asked)
 	for i, v := range verdicts {
-		suspects[asked[i].Line].note(&asked[i], v, !s.backfills && v.isLate(storesLate(snapshot.Catalog, asked[i].Table)))
+		stores := storesLate(snapshot.Catalog, asked[i].Table) && !isWithin(s.options.NotLate, asked[i].Time)
+		suspects[asked[i].Line].note(&asked[i], v, !s.backfills && v.isLate(stores))
 	}
 	for _, each := range suspects {
 		if each.hasValue && !each.hasStatus {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"sync/atomic"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/server/ingest"
 	"shoal/internal/server/lineproto"
 )
@@ -42,6 +43,8 @@ type Delivery struct {
 	isKeptWhole bool
 	// doubtful, unless it is 0, is the time of its lines that may repeat another message's.
 	Doubtful int64
+	// Unsure, unless it is zero, has the times of its lines that an earlier reader may have saved at later ones.
+	Unsure scan.Window
 	// Withdrawn, unless it is nil, is set once the message has passed to another reader.
 	Withdrawn *atomic.Bool
 }

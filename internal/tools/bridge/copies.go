@@ -1,11 +1,15 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/values/topology"
 )
 
@@ -76,4 +80,23 @@ func (p *Poster) mayBeSavedSince(ctx context.Context) topology.Stamp {
 		return 0
 	}
 	return p.heldSince
+}
+
+// unsureTimes spells those of some deliveries for a node, which takes 100 windows. Any further ones are joined to their neighbours.
+func unsureTimes(deliveries []Delivery) string {
+	const mostWindows = 100
+	var windows []scan.Window
+	for _, d := range deliveries {
+		if d.Unsure != (scan.Window{}) {
+			windows = append(windows, d.Unsure)
+		}
+	}
+	slices.SortFunc(windows, func(a, b scan.Window) int { return cmp.Compare(a.From, b.From) })
+	windows = slices.Compact(windows)
+	var spelled []string
+	for some := range slices.Chunk(windows, len(windows)/mostWindows+1) {
+		last := slices.MaxFunc(some, func(a, b scan.Window) int { return cmp.Compare(a.To, b.To) })
+		spelled = append(spelled, fmt.Sprintf("%d-%d", some[0].From, last.To))
+	}
+	return strings.Join(spelled, ",")
 }

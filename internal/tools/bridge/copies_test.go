@@ -7,10 +7,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/values/topology"
 )
 
@@ -47,7 +49,7 @@ func TestAReaderIsAloneOnlyWhileItsBrokerAnswers(t *testing.T) {
 
 func TestLinesThatAreSentAgainSaySinceWhenTheyAreHeld(t *testing.T) {
 	const deferred = `{"code": "unavailable", "deferred": 1, "refused": 1, "deferred_for": "memory", "deferred_lines": [1], "lines": []}`
-	replies, sent := []string{deferred, deferred, "", "", ""}, make(chan string, 5)
+	replies, sent := []string{deferred, deferred, "", "", "", ""}, make(chan string, 6)
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var reply string
 		if w.Header().Set("X-Shoal-Stamp", fmt.Sprint(100+len(sent))); r.URL.Path == writePath && r.ContentLength > 0 {
@@ -62,10 +64,12 @@ func TestLinesThatAreSentAgainSaySinceWhenTheyAreHeld(t *testing.T) {
 	}))
 	defer node.Close()
 	p := NewPoster(&Settings{Cluster: Cluster{URLs: []string{node.URL}}, Log: slog.New(slog.DiscardHandler)})
+	// The last message comes from a broker that has not answered since the first stamp.
+	p.RoundTrip = func() error { return net.ErrClosed }
 	var got []string
 	for i := range replies {
 		b := &Batch{Lines: []byte("readings a=1 1\n")}
-		b.Deliveries = []Delivery{{Span: Span{0, len(b.Lines)}, IsResent: i == 4}}
+		b.Deliveries = []Delivery{{Span: Span{0, len(b.Lines)}, IsResent: i == 4, IsOwed: i == 5}}
 		if _, err := p.Save(t.Context(), b); err != nil {
 			t.Fatal(err)
 		}
@@ -73,7 +77,18 @@ func TestLinesThatAreSentAgainSaySinceWhenTheyAreHeld(t *testing.T) {
 	for len(sent) > 0 {
 		got = append(got, <-sent)
 	}
-	if want := []string{"", "100", "100", "", "1"}; !slices.Equal(got, want) {
+	if want := []string{"", "100", "100", "", "1", "100"}; !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestAnyNumberOfUnsureTimesFitsAPost(t *testing.T) {
+	var deliveries []Delivery
+	for count := range int64(350) {
+		windows := strings.Split(unsureTimes(deliveries), ",")
+		if len(windows) > 100 || count > 0 && (!strings.HasPrefix(windows[0], "10-") || !strings.HasSuffix(windows[len(windows)-1], fmt.Sprint("-", 10*count+5))) {
+			t.Fatalf("%d windows give %q", count, windows)
+		}
+		deliveries = append([]Delivery{{}, {Unsure: scan.Window{From: 10 * (count + 1), To: 10*(count+1) + 5}}}, deliveries...)
 	}
 }

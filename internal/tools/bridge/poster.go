@@ -242,7 +242,7 @@ func (p *Poster) try(ctx context.Context, method, path string, body []byte, time
 		p.closeFence()
 		return nil, err
 	}
-	r, err := p.send(ctx, method, path, body, timeout, dates{deadline, p.mayBeSavedSince(ctx)})
+	r, err := p.send(ctx, method, path, body, timeout, dates{deadline, p.mayBeSavedSince(ctx), unsureTimes(p.sending)})
 	// A proxy may give up on a node that still has the post.
 	if failure, _ := errors.AsType[*net.OpError](err); failure != nil && failure.Op == "dial" || err == nil && (r.status < http.StatusInternalServerError || r.Code != "") {
 		p.closeFence()
@@ -255,8 +255,11 @@ func (p *Poster) closeFence() {
 	p.openUntil.Store(nil)
 }
 
-// dates are what a post says of its age. Either may be 0.
-type dates struct{ deadline, heldSince topology.Stamp }
+// dates are what a post says of its age, and of the times that must not be stored late. Each may be zero.
+type dates struct {
+	deadline, heldSince topology.Stamp
+	notLate             string
+}
 
 func (p *Poster) send(ctx context.Context, method, path string, body []byte, timeout time.Duration, dated dates) (*reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -276,6 +279,9 @@ func (p *Poster) send(ctx context.Context, method, path string, body []byte, tim
 	}
 	if dated.heldSince != 0 {
 		request.Header.Set("X-Shoal-Held-Since", fmt.Sprint(dated.heldSince))
+	}
+	if dated.notLate != "" {
+		request.Header.Set("X-Shoal-Not-Late", dated.notLate)
 	}
 	sentAt := time.Now()
 	p.stamp, p.stampedAt = 0, time.Time{}

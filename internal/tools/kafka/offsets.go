@@ -18,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/tools/bridge"
 )
 
@@ -43,6 +44,8 @@ type partition struct {
 	// places and unread belong to the reader too.
 	places places
 	unread unread
+	// unsure belongs to the reader as well. It has the times that may depend on records which the broker has deleted.
+	unsure scan.Window
 	// saved and committed are under the lock of offsets.
 	saved, committed position
 	// withdrawn is set once it is no longer assigned.

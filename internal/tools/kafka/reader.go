@@ -99,6 +99,7 @@ func (r *reader) poll(ctx context.Context, polled []arrival) (_ []arrival, refus
 		}
 		r.hasWorked = true
 		p := r.offsets.partition(fetched.Topic, fetched.Partition)
+		p.noteDeleted(p.next, &fetched.FetchPartition)
 		r.noteGap(p, min(fetched.LogStartOffset, fetched.Records[0].Offset))
 		p.next = fetched.Records[len(fetched.Records)-1].Offset + 1
 		r.merge.add(p, fetched.Records, p.next < fetched.LastStableOffset)
@@ -175,6 +176,7 @@ func (r *reader) decodeSome(ctx context.Context, polled []arrival) (next *parcel
 		next.Add(&l.out)
 		l.records = l.records[:0]
 	}
+	markUnsure(next, polled[:count])
 	return next, polled[count:], nil
 }
 
