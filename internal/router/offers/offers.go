@@ -37,9 +37,11 @@ type Windows struct {
 	Range, Node int
 }
 
-// WindowsFor returns those of a node with so many cores. They are several times what its logs take at once.
+// WindowsFor returns those of a node with so many cores. Its logs take 1 MiB at once, and a quick node needs as much again
+// that has arrived to keep them busy.
 func WindowsFor(cores int) Windows {
-	return Windows{Transit: min(cores, 8) * 256 << 10, Range: 1 << 20, Node: 4 << 20}
+	ofRange := min(cores, 4) << 20
+	return Windows{Transit: min(cores, 8) * 256 << 10, Range: ofRange, Node: 4 * ofRange}
 }
 
 // Call names an offer, and the command that follows it.
