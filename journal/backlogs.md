@@ -45,7 +45,7 @@ Three runs of each in turn, in thousands of readings a second.
 | 256 senders | 6,174, 7,881, 7,076 | 8,962, 9,003, 10,358 |
 | `INSERT`s of 200, on 400 connections | 563, 574, 572 | 827, 763, 834 |
 
-That build hurried from a post's write on, and not from its arrival as now.
+That build hurried from a post's write on. The final one does so from its arrival, and on another machine had 4,690, 4,342 and 4,507 in the first row.
 
 **It is 1.3 to 1.4 times 0.5.0's rate, and the target of twice is missed. The disk stands in the way.** A lone post takes 2.8 ms, of which its commit takes 1.7, so 32 senders could at most load 11 million a second.
 A node syncs its log and then its marker, one batch at a time. Under load a write first waits for the batch before it, at the leader and at a follower. These are single runs, and only to show that:
@@ -63,3 +63,11 @@ The last is within the spread of the first, so it was left. Syncing one batch's 
 
 A node that only takes writes now spends rounds and syncs on them as 0.5.0 did, and more: 5.0 cores for the posts of 100, where 0.6.0 took 1.8 for two fifths as many.
 Beside queries, a loader of fresh readings over many connections still looks like so many gateways, and waits for the beat.
+
+The main job pays nothing that shows. This is `scripts/bench-writes untidy --duration 14s`, with its backlog in the seventh second, three times each in turn. One build had a switch for this change and for [offers](offers.md).
+
+| | Without | With |
+| --- | --- | --- |
+| Query p99, ms; in the worst second | 19.5, 16.3, 16.5; 53, 37, 29 | 17.5, 15.9, 15.2; 25, 32, 27 |
+| Cores | 10.5, 10.2, 9.7 | 9.6, 9.7, 10.1 |
+| The backlog was in after, s | 2.6, 2.6, 2.3 | 2.1, 1.6, 2.6 |

@@ -31,3 +31,21 @@ On 270 one-core machines with four nodes each, a first load with 1,024 posts at 
 | A sender that pauses | Its invitations stop counting after 250 ms, and it gets no more until they lapse |
 | A range with no leader | A member keeps the offer for 500 ms. Refusing at once would bury it by the number of messages in place of their bytes |
 | The round trip | Always offering made a simulated large commit 40 ms later, on a slow network. So an answer gives credit for as much again, and a small cluster's nodes have some at rest |
+
+## What it costs on a fast network
+
+`CORES=4 scripts/bench-backlog` ran on six nodes of a quiet 32-core EPYC, three times each in turn, with one build and a switch. The loads took 2 s, so splits make them vary. These are millions of readings a second.
+
+| Senders, and readings in a post | No offers | Offers, with 1 MiB for a range |
+| --- | --- | --- |
+| 1, 20,000 | 1.72, 1.95, 1.94 | 1.87, 1.75, 1.82 |
+| 8, 4,000 | 4.44, 4.49, 4.71 | 4.41, 4.17, 4.58 |
+| 32, 20,000 | 13.4, 14.3, 12.8 | 17.1, 14.5, 18.4 |
+| 256, 20,000 | 13.5, 19.3, 16.1 | **12.7, 12.2, 13.5** |
+
+A node's logs take 1 MiB at once, so that window left none waiting to follow. I took that for the last row's cause, and a range now has 1 MiB for each of up to four cores.
+
+## What is left
+
+With 200 posts at once, the 45 nodes still refused 7 to 13% of them as overloaded or slow, in three runs. Where that was traced, nodes had been silent for 400 ms, or a log had not moved for 1.5 s. They shared six cores.
+Commands under 16 KiB are sent unasked, and each stuck one still costs a voter about ten replies a second.
