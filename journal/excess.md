@@ -91,3 +91,11 @@ I had expected a refusal's own code to be the cost. It is 4 µs.
 - **A pool too small to make the line stand** looks exactly like as many clients that wait for each answer, such as `pgbench`, which must not be refused. Only the pool can bound its queue. If it does, it gets the whole peak.
 - **The console's SQL box** is the only way to query by HTTP, and does not wait in line. On a busy host, 3,000 clients of it that asked again at once got 35% of what 50 did, and held writes up for about 2 s.
 - **The peak is flat.** Sockets are 32% of a full node, of which 12 wake clients. Fragments are 24%, the operators above them 7, the session 7, and routing 8. No function of Shoal's has 1.5%. Scanning a late text twice is 1%, and was left.
+
+## Two events that still miss
+
+Each ran once at full size, on 32 cores, at `93d4e451`. Nothing here was aimed at them, and 0.6.0 did not run beside them, so a difference may be the host's or another change's.
+
+- **`costly-queries`:** cheap queries' p99 was 36 ms in the worst 10 s, against a target of 25, and 67 in the first second. In all other seconds but one it was at most 23.
+- **`cpu-shortage`:** normal after 3 s, against 2. For about a second and a half the nodes mostly stored 12 s of readings that gateways sent again. The 50,000 queries that the generator had kept then took 2 s, at 44,000 a second.
+  During the shortage about 3% of the queries were answered. At 15% of the size, with six nodes on one core, ingest took about half of that core, readings fell to a third or less, and there were about 100 elections. A cluster that ingest alone fills still collapses.

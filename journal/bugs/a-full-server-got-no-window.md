@@ -1,6 +1,6 @@
 # A starved cluster refused for as long as its load lasted
 
-**Found by** the check of 0.6.0's promises, with 18 nodes on two cores. A model that worked on overload got a collapse of that kind with 24 nodes on two cores, and line queries at twice their peak. The first case was not run again.
+**Found by** the check of 0.6.0's promises, with 18 nodes on two cores. A model that worked on overload got a collapse of that kind with 24 nodes on two cores, and line queries at twice their peak. The first case, `starved-hubs` with seed 29063, passed once after the fix. It had no control, and had failed on cores that others used too.
 
 **How it showed.** No answer came within 2 s for seconds on end, though the servers finished as much as ever. The slow answers had waited a second for cores at their server. The failures had run out of time after 1.8 s.
 
