@@ -14,7 +14,7 @@ The six cores for this were shared with a host that withheld up to a third, so t
 
 | Seen | Cause | Change | By itself |
 | --- | --- | --- | --- |
-| The returned servers routed 7% of the requests | They had no share until 10 s after the return, and were passed over until half had 90% of it | A server keeps its share and its zone's nodes. It loads what is read at once, and rests only from the others | They routed 27 to 33% from 6 to 16 s after it. The hot range was loaded 1 to 2 s after the return, in place of 10 to 25 |
+| The returned servers routed 7% of the requests | They had no share until 10 s after the return, and were passed over until half had 90% of it | A server keeps its share and its zone's nodes. It loads what is read at once, and rests only from the others | They routed 29% from 6 to 16 s after it, in three runs. The hot range was loaded 1 to 2 s after the return, in place of 10 to 25 |
 | On 90 machines, queries failed for 6 s with no fault. All nodes dialled seven servers | One zone's team became half ready before the others, and so got every zone's requests | The same: who has loaded no longer decides where a quiet node sends | The next run there had no such second. Its warm-up's p99 was 77 to 444 in the nodes, where it had been 305 to 1,624. That run also had a sixth less load, and the clock's tuning |
 | 4% of the queries were refused while copies first loaded | A server routes its own clients' reads, and with no holders all 360 of other shares asked the hot range's three voters. This is from reading | They hand such reads to the share's servers | In the simulation the voters serve none. Not run on hundreds of machines |
 | 48 servers had to carry the hot spot without a zone, at 367 queries a second each | A share was sized for three zones | 36 cores of servers a zone in place of 24, where machines are spare | 245 each, by arithmetic. It costs half as many copies again, which 90 machines had no room for |
@@ -38,6 +38,18 @@ That is little, but it comes when two zones are at their fullest, and a third of
 | Three for each node, every 2 to 3 s of the cut | The seeds. Up to 128 nodes, any failed dial made a node greet them | Above 16 nodes, only one that is out of touch does |
 
 The changes for links were not timed by themselves.
+
+## On a quiet host
+
+108 nodes ran 5,000 queries a second on 14 cores, with the old build beside the new on the other half of the host, and the same client. Each machine had a quota of twice what a server's used in calm, so that two zones were nearly full.
+The cut lasted 30 s, and the hot spot jumped every 18 s. Each cell has three runs. No query failed, and no answer was wrong.
+
+| Build | The first second of load | Attempts refused | The return's first three seconds |
+| --- | --- | --- | --- |
+| Before | 307, 729, 512 | 14, 19, 6 | 561, 449, 70; 713, 807, 831; 578, 276, 47 |
+| With the first seven changes above | 1,606, 553, 1,425 | 0, 0, 1 | 522, 502, 105; 1,212, 1,090, 872; 909, 557, 115 |
+
+So serving at once did not calm those seconds, and two starts were slower. Neither build had spare machines for more servers there.
 
 ## On 270 machines, the burst is at the hot range's voters
 
