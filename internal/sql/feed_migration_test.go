@@ -66,6 +66,40 @@ func TestAFeedTellsOfTheValuesThatAMigrationGivesItsNewColumn(t *testing.T) {
 	}
 }
 
+// A node of release 0.6.0 reads a feed with the stored columns, whatever is pending.
+func TestAFeedsNewColumnIsStoredBeforeItsValuesWhileAnOlderNodeMayReadIt(t *testing.T) {
+	const add, key = "ALTER TABLE orders ADD owner text; UPDATE orders SET owner = 'ann'", "plant line device id "
+	for _, each := range []struct {
+		newest                  version.Cluster
+		before, migration, want string
+	}{
+		{version.V7, "SELECT", add, key + "status owner"},
+		{version.V7, "SELECT", "ALTER TABLE orders DROP status, ADD status int; UPDATE orders SET status = 1", key + "status status_1"},
+		{version.V7, "ALTER TABLE orders RESET (changes)", add, key + "status"},
+		{version.V8, "SELECT", add, key + "status"},
+	} {
+		c := sqltest.New(t)
+		c.Program.Newest = each.newest
+		setClusterVersion(t, c, version.V7)
+		s := c.Session(t)
+		s.Must(ordersWithFeed)
+		s.Must(each.before)
+		s.Must("BEGIN; " + each.migration)
+		var beforeLastStep []string
+		c.BeforeWrite = func() error {
+			beforeLastStep = nil
+			for _, column := range c.Catalog().Tables["orders"].Columns {
+				if !column.Hidden {
+					beforeLastStep = append(beforeLastStep, column.Name)
+				}
+			}
+			return nil
+		}
+		s.Must("COMMIT")
+		same(t, each.want, strings.Join(beforeLastStep, " "))
+	}
+}
+
 func TestAFeedTellsOfAMigrationThatBeganBeforeFinalizing(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		c := sqltest.New(t)

@@ -14,6 +14,7 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // committing is a session as package commit sees it.
@@ -22,6 +23,16 @@ type committing struct{ *Session }
 func (s committing) Authorize(c *catalog.Catalog) error { return s.authorize(c, s.transaction.role) }
 
 func (s committing) NewestCatalog() *catalog.Catalog { return s.newestCatalog() }
+
+func (s committing) MayHaveOlderNodes(ctx context.Context) bool {
+	if s.newestCatalog().ClusterVersion >= version.V8 {
+		return false
+	}
+	nodes, err := s.engine.config.Admin.Nodes(ctx)
+	return err != nil || slices.ContainsFunc(nodes, func(node backend.NodeStatus) bool {
+		return node.State != backend.NodeRemoved && node.Program.Newest < version.V8
+	})
+}
 
 func (s committing) Mutations(ctx context.Context, newest commit.StoredRows) ([]backend.Mutation, error) {
 	if len(newest) == 0 {

@@ -29,6 +29,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Three fixes of commits and views refused plain use](three-fixes-of-commits-refused-plain-use.md)
 - [A DELETE of readings outlasted its advisory lock](a-deletion-outlasted-its-advisory-lock.md)
 - [Three fixes waited for finalizing, and left their bugs until then](fixes-waited-for-finalizing-needlessly.md)
+- [A feed on a node of 0.6.0 passed over the values of a new column](an-older-nodes-feed-passed-over-a-new-column.md)
 - [A held-back request with no deadline cannot be told from a new one (open)](a-held-back-request-cannot-be-told-from-a-new-one.md)
 
 ## Definitions and access

@@ -41,6 +41,8 @@ type Session interface {
 	// Authorize fails unless the session may, under a catalog, do all that its transaction did.
 	Authorize(*catalog.Catalog) error
 	NewestCatalog() *catalog.Catalog
+	// MayHaveOlderNodes reports whether a member of the cluster may run the release before this one.
+	MayHaveOlderNodes(context.Context) bool
 	// NoteClosed takes the ids, by name, of the tables that a commit with no rows has made and closed for a restore.
 	NoteClosed(map[string]catalog.TableID)
 	// Mutations returns the transaction's changes to rows, given the newest versions of those that others have changed.

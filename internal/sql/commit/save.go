@@ -198,7 +198,8 @@ func (v *saver) visible(tables []catalog.TableID) bool {
 func (v *saver) saveWrites(ctx context.Context) error {
 	var needed catalog.Changes
 	if v.Pending != nil {
-		needed = v.draft.Needed(v.widened(), v.ChosenAhead, len(v.Writes.Readings) > 0)
+		widened := v.widened()
+		needed = v.draft.Needed(widened, v.followedByOlderNodes(ctx, widened), v.ChosenAhead, len(v.Writes.Readings) > 0)
 	}
 	defines := len(needed.Relations) > 0 || needed.Settings != nil
 	third := func() error {
@@ -306,6 +307,17 @@ func (v *saver) widened() (tables []catalog.TableID) {
 		}
 	}
 	return tables
+}
+
+// followedByOlderNodes picks the tables whose feed a node of release 0.6.0 may read. That one looks for no receipt,
+// so it would pass over the updates of a column that is still hidden, and never tell of them.
+func (v *saver) followedByOlderNodes(ctx context.Context, tables []catalog.TableID) (followed []catalog.TableID) {
+	for _, id := range tables {
+		if v.draft.Base.TableByID(id).Feed.Period != 0 && v.session.MayHaveOlderNodes(ctx) {
+			followed = append(followed, id)
+		}
+	}
+	return followed
 }
 
 func (v *saver) saveNeeded(ctx context.Context, needed catalog.Changes) error {

@@ -25,6 +25,7 @@ import (
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // Admin is the name of a new Cluster's one user.
@@ -45,6 +46,8 @@ type Cluster struct {
 	Observe            func(monitor.Statement)
 	// Remote has every read encoded, as if its ranges were on other nodes.
 	Remote bool
+	// Program is what its one member is said to run.
+	Program version.Program
 
 	executor *exec.Executor
 	catalog  atomic.Pointer[catalog.Catalog]
@@ -62,7 +65,7 @@ func New(t testing.TB) *Cluster {
 		t.Fatal(err)
 	}
 	first.Users[Admin] = &catalog.User{Name: Admin, Role: catalog.AdminRole}
-	c := &Cluster{executor: exec.NewExecutor(), store: storagetest.New(t), starts: []keys.Key{keys.Min, keys.FirstDevice}}
+	c := &Cluster{Program: version.Own(), executor: exec.NewExecutor(), store: storagetest.New(t), starts: []keys.Key{keys.Min, keys.FirstDevice}}
 	c.catalog.Store(first)
 	c.SetLeastLine(8)
 	c.Engine = sql.NewEngine(sql.Config{Reader: c, Executor: c.executor, Writer: c, Schema: c, Admin: c, Observe: func(o monitor.Statement) {
@@ -329,8 +332,8 @@ func (c *Cluster) Ranges(context.Context) (ranges []backend.RangeStatus, _ error
 }
 
 // Nodes implements backend.Admin.
-func (*Cluster) Nodes(context.Context) ([]backend.NodeStatus, error) {
-	return []backend.NodeStatus{{Node: topology.Node{ID: 1}, State: backend.NodeLive}}, nil
+func (c *Cluster) Nodes(context.Context) ([]backend.NodeStatus, error) {
+	return []backend.NodeStatus{{Node: topology.Node{ID: 1, Program: c.Program}, State: backend.NodeLive}}, nil
 }
 
 // Events implements backend.Admin.

@@ -360,8 +360,8 @@ func (c *Catalog) eachID(visit func(*TableID)) {
 
 // Needed returns the part of the draft that a transaction's writes cannot be stored without: the new
 // columns of the tables in widened, the late_readings of those in chosen and, if it has readings, the limits that let more of those in.
-// That destroys nothing.
-func (d Draft) Needed(widened, chosen []TableID, hasReadings bool) (needed Changes) {
+// That destroys nothing. The new columns are hidden, except in the tables of shown.
+func (d Draft) Needed(widened, shown, chosen []TableID, hasReadings bool) (needed Changes) {
 	needed.Relations = map[string]Definition{}
 	for _, next := range d.Changes().Relations {
 		old := d.stored(next.Table)
@@ -372,7 +372,7 @@ func (d Draft) Needed(widened, chosen []TableID, hasReadings bool) (needed Chang
 		part := Definition{Table: new(*old), Retention: d.Base.Retention(old.ID)}
 		widens, lengthens := slices.Contains(widened, old.ID), hasReadings && Shorter(part.Retention.Period, next.Retention.Period)
 		if widens {
-			part.Table.Columns = withAdded(old.Columns, next.Table.Columns[len(old.Columns):])
+			part.Table.Columns = withAdded(old.Columns, next.Table.Columns[len(old.Columns):], slices.Contains(shown, old.ID))
 		}
 		if lengthens {
 			part.Retention = next.Retention
@@ -391,12 +391,14 @@ func (d Draft) Needed(widened, chosen []TableID, hasReadings bool) (needed Chang
 	return needed
 }
 
-// withAdded returns a table's stored columns and some more, which are hidden until the commit has ended.
+// withAdded returns a table's stored columns and some more, which are hidden until the commit has ended unless it shows them.
 // Others' rows get there what the older rows have, meanwhile and if the commit fails.
-func withAdded(stored, added []Column) []Column {
+func withAdded(stored, added []Column, shows bool) []Column {
 	all := slices.Clone(stored)
 	for _, c := range added {
-		c.Hidden, c.Default = true, ""
+		if c.Hidden, c.Default = c.Hidden || !shows, ""; !c.Hidden {
+			c.Name = freeColumnName(all, c.Name)
+		}
 		if c.Missing.IsNull() {
 			c.NotNull = false
 		} else {
@@ -405,4 +407,15 @@ func withAdded(stored, added []Column) []Column {
 		all = append(all, c)
 	}
 	return all
+}
+
+// freeColumnName numbers a name that another column has yet to give up.
+func freeColumnName(columns []Column, wanted string) string {
+	// longestStem leaves room for the number in an identifier.
+	const longestStem = 58
+	name := wanted
+	for n := 1; slices.ContainsFunc(columns, func(c Column) bool { return c.Name == name }); n++ {
+		name = fmt.Sprint(strings.ToValidUTF8(wanted[:min(len(wanted), longestStem)], ""), "_", n)
+	}
+	return name
 }
