@@ -58,10 +58,10 @@ The same six nodes ran `39bcf87d` and the new build in turn, three times, with o
 
 | Phase | p99 before | After | Mean at the store: before; after |
 | --- | --- | --- | --- |
-| `key/device/64` | 119, 262, 64 | **22, 24, 27** | 12.9; 7.8 |
-| `key/session/16` | 60, 49, 113 | **30, 29, 32** | 11.0; 7.6 |
-| `upsert/device/64` | 602, 223, 140 | **29, 32, 33** | 13.3; 8.8 |
-| `transaction/device/64` | 1,388, 1,759, 1,195 | 134, 72, 68 | 19.1; 13.1 |
+| `key/device/64/500` | 119, 262, 64 | **22, 24, 27** | 12.9; 7.8 |
+| `key/session/16/500` | 60, 49, 113 | **30, 29, 32** | 11.0; 7.6 |
+| `upsert/device/64/500` | 602, 223, 140 | **29, 32, 33** | 13.3; 8.8 |
+| `transaction/device/64/500` | 1,388, 1,759, 1,195 | 134, 72, 68 | 19.1; 13.1 |
 | Queries' p99 | 7.7, 7.3, 7.4 | 7.3, 7.3, 7.5 | |
 | The same in the worst second | 10.0, 9.5, 10.4 | 8.7, 11.4, 14.3 | |
 | The nodes' cores | 6.5, 5.5, 5.1 | 5.8, 5.4, 5.9 | |

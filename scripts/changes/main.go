@@ -1,13 +1,14 @@
 // Command changes sends changes to work orders and equipment beside a run of veltra, and prints how long they took from when they were due.
 // Nine in ten go to the hot devices, by their popularity. None changes an answer that the run checks.
 //
-// It follows the run's progress on its input, and takes each of its phases in turn. A phase is SHAPE/ORDER/SESSIONS. In the order "device",
+// It follows the run's progress on its input, and takes each of its phases in turn. A phase is SHAPE/ORDER/SESSIONS/RATE. In the order "device",
 // a device's changes wait for each other and take any free session. In "session", each device has its session. In "none", they wait for nothing.
 package main
 
 import (
 	"bufio"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -23,14 +24,14 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/values/sqlstate"
 )
 
 var (
-	rate   = flag.Float64("rate", 500, "changes a second")
 	length = flag.Duration("length", 5*time.Second, "how long each phase lasts")
-	phases = flag.String("phases", "key/device/64", "the phases, separated by spaces")
+	phases = flag.String("phases", "key/device/64/500", "the phases, separated by spaces")
 )
 
 const (
@@ -48,6 +49,8 @@ var shapes = map[string][]string{
 	"insert":      {fmt.Sprintf(insertAny, "{id}")},
 	"upsert":      {fmt.Sprintf(insertAny, "1000000") + " ON CONFLICT (plant, line, device, id) DO UPDATE SET priority = work_orders.priority + 1"},
 	"condition":   {"UPDATE work_orders SET priority = priority + 1 WHERE " + byKey + " AND id < 1000"},
+	"neighbours":  {"UPDATE equipment SET vendor = 'vendor-{id}' WHERE plant = '{plant}' AND line = '{line}' AND device BETWEEN '{device}' AND '{fifth}'"},
+	"row":         {"UPDATE equipment SET vendor = 'vendor-{id}' WHERE plant = '{plant}' AND line = '{line}' AND device = 'd0001'"},
 	"transaction": {"BEGIN", fmt.Sprintf(insertAny, "{id}"), update, "COMMIT"},
 }
 
@@ -86,6 +89,7 @@ func draw() device {
 type phase struct {
 	statements []string
 	order      string
+	rate       float64
 	sessions   []*pgx.Conn
 	free       chan *pgx.Conn
 
@@ -97,11 +101,12 @@ type phase struct {
 
 func newPhase(name string) *phase {
 	parts := strings.Split(name, "/")
-	if len(parts) != 3 || shapes[parts[0]] == nil {
+	if len(parts) != 4 || shapes[parts[0]] == nil {
 		log.Fatalf("%q is no phase", name)
 	}
 	count, _ := strconv.Atoi(parts[2])
-	p := &phase{statements: shapes[parts[0]], order: parts[1], free: make(chan *pgx.Conn, count)}
+	rate, _ := strconv.ParseFloat(parts[3], 64)
+	p := &phase{statements: shapes[parts[0]], order: parts[1], rate: rate, free: make(chan *pgx.Conn, count)}
 	for i := range count {
 		conn, err := pgx.Connect(context.Background(), flag.Arg(i%flag.NArg()))
 		if err != nil {
@@ -116,7 +121,7 @@ func newPhase(name string) *phase {
 func (p *phase) run() {
 	var running sync.WaitGroup
 	last := map[any]chan struct{}{}
-	for due, end := time.Now(), time.Now().Add(*length); due.Before(end); due = due.Add(time.Duration(rand.ExpFloat64() / *rate * float64(time.Second))) {
+	for due, end := time.Now(), time.Now().Add(*length); due.Before(end); due = due.Add(time.Duration(rand.ExpFloat64() / p.rate * float64(time.Second))) {
 		time.Sleep(time.Until(due))
 		d, own, at, done := draw(), (*pgx.Conn)(nil), due, make(chan struct{})
 		var before chan struct{}
@@ -143,11 +148,14 @@ func (p *phase) run() {
 }
 
 func (p *phase) change(conn *pgx.Conn, d device, due time.Time) {
-	fill := strings.NewReplacer("{plant}", d.plant, "{line}", d.line, "{device}", fmt.Sprintf("d%04d", d.number), "{id}", fmt.Sprint(1<<32+rand.Int64N(1<<50)))
+	fill := strings.NewReplacer(
+		"{plant}", d.plant, "{line}", d.line, "{device}", fmt.Sprintf("d%04d", d.number), "{fifth}", fmt.Sprintf("d%04d", d.number+4),
+		"{id}", fmt.Sprint(1<<32+rand.Int64N(1<<50)),
+	)
 	began, retries := time.Now(), 0
 	for i := 0; i < len(p.statements); i++ {
 		_, err := conn.PgConn().Exec(context.Background(), fill.Replace(p.statements[i])).ReadAll()
-		if err != nil && strings.Contains(err.Error(), sqlstate.Conflict) {
+		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == sqlstate.Conflict {
 			i, retries = -1, retries+1
 		} else if err != nil {
 			log.Fatal(err)

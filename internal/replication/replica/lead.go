@@ -172,7 +172,10 @@ func (c *closer) reviewLead() {
 	if (surplus >= aheadSharedReads || surplus >= aheadRareReads && control.urgentWrites < aheadRareReads) && max(h.led.reads+led.reads, h.ledBefore.reads) >= aheadAloneReads {
 		c.aheadUntil = max(c.aheadUntil, h.now+aheadLinger)
 	}
-	c.replica.local.waitedFor.Store(c.closesAhead() && control.isWaitedFor())
+	if waitedFor := c.closesAhead() && control.isWaitedFor(); c.replica.local.waitedFor.Swap(waitedFor) != waitedFor && waitedFor {
+		// The margin has had no part so far, and readers would wait until it had grown.
+		control.margin = max(control.margin, minMargin)
+	}
 	if !c.closesAhead() {
 		control.window, control.windowFrom, control.margin, control.usualMargin = Demand{}, h.now, 0, 0
 		return
