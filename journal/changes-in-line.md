@@ -70,8 +70,23 @@ Two of the worst seconds are higher. Both were the second one of the changes, wh
 
 By itself, the upsert's read took its mean from 12.3 to 8.8. A `COMMIT` read the clock twice in series, for the rights and for the floor, and now does so once unless foreign keys, readings or definitions come between: 15.9, then 13.1. Each pair is from two different machines.
 
+Such a range now starts with a margin of 3 ms. The build with that then ran in turn with itself less all these changes, and those of [the second round](second-round.md) and [late closing](late-closing.md).
+Each run had 15 s of `veltra`'s own 200 changes a second, and then three phases of 5 s beside them. A query's p99 is the mean of the seconds'.
+
+| | Without | With |
+| --- | --- | --- |
+| `veltra` alone: queries' p99; cores | 8.3, 8.6, 8.0; 5.2, 5.4, 5.0 | 8.3, 8.2, 8.5; 4.9, 5.0, 5.1 |
+| `key/device/64/500`: changes' p99 | 129, 133, 112 | **23, 23, 25** |
+| Beside it: queries' p99; in the worst second | 7.7, 7.4, 7.8; 8.4, 8.1, 9.1 | 7.4, 7.2, 7.1; 9.4, 8.3, 7.9 |
+| Beside it: cores | 5.6, 5.3, 5.4 | 5.7, 5.4, 5.8 |
+| `row/none/64/200`, nine in ten to one row: changes' p99 | 162, 131, 253 | 185, 127, 169 |
+| `neighbours/none/64/500`, of five rows that overlap | 73, 61, 56 | 75, 57, 63 |
+
 ## What stands in the way
 
 A change takes 7.8 ms: about 2.5 for its batch and the clock, 2 to 3 for the margin that covers its commit, and the rest for the round that shows its stamp and the way between the nodes. So one device can take 128 a second at most. The parts are reasoned from the margin and the commit times that the leader logged.
 
 **Transactions of two statements that wait for each other miss the target.** Each statement and the `COMMIT` waits for a round of the clock, so the busiest device is three quarters full. With no such order their p99 was 31.
+
+**So do statements that race for the same rows,** which gained nothing. I did not trace them. From the code: a row that has changed within the lead makes the first attempt fail, and in the next ones up to six nodes race, of which one wins each commit.
+A node could hand its next commit the row that its last one wrote, or the leader could order the losers at once and not after 100 ms. Neither was tried.
