@@ -183,6 +183,16 @@ func TestAFollowerTakesOneBackupForANewClusterVersion(t *testing.T) {
 	}
 }
 
+// This is a known issue, so the test is expected to fail. A node of release 0.6.0 takes no marks, which leaves only the watch.
+func TestAClusterWithNoMarksIsInDoubtHoweverSoonItReturns(t *testing.T) {
+	var w watch
+	began := time.Unix(1000, 0)
+	if w.note(map[string]any{}, began) == nil && w.note(map[string]any{}, began.Add(3*time.Second)) == nil {
+		t.Skip("expected to fail: the follower goes on")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
 func TestAnUnfinalizedClusterIsKnownToBePutBackHoweverSoonItReturns(t *testing.T) {
 	t.Parallel()
 	c := nodetest.Start(t, 1, nodetest.Unfinalized)
