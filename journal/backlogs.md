@@ -45,7 +45,7 @@ Three runs of each in turn, in thousands of readings a second.
 | 256 senders | 6,174, 7,881, 7,076 | 8,962, 9,003, 10,358 |
 | `INSERT`s of 200, on 400 connections | 563, 574, 572 | 827, 763, 834 |
 
-That build hurried from a post's write on. The final one does so from its arrival, and on another machine had 4,690, 4,342 and 4,507 in the first row.
+That build hurried from a post's write on. The final one does so from its arrival, and on another machine had 4,690, 4,342 and 4,507 in the first row. On a third it had 3,224, 4,117 and 4,069.
 
 **It is 1.3 to 1.4 times 0.5.0's rate, and the target of twice is missed. The disk stands in the way.** A lone post takes 2.8 ms, of which its commit takes 1.7, so 32 senders could at most load 11 million a second.
 A node syncs its log and then its marker, one batch at a time. Under load a write first waits for the batch before it, at the leader and at a follower. These are single runs, and only to show that:

@@ -44,6 +44,7 @@ On 270 one-core machines with four nodes each, a first load with 1,024 posts at 
 | 256, 20,000 | 13.5, 19.3, 16.1 | **12.7, 12.2, 13.5** |
 
 A node's logs take 1 MiB at once, so that window left none waiting to follow. I took that for the last row's cause, and a range now has 1 MiB for each of up to four cores.
+On another machine that load then had 11.3, 13.0 and 14.2, against 8.5, 13.5 and 13.5 with no offers. Each is the median of three loads. The narrower window was not run there, so the cause is likely and not shown.
 
 ## What is left
 
