@@ -69,6 +69,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 ## Zones
 
 - [A returned zone's servers took no work](a-returned-zones-servers-took-no-work.md): G803
+
 ## Floods
 
 - [Many large posts at once saved next to nothing](many-large-posts-at-once-saved-nothing.md): G802

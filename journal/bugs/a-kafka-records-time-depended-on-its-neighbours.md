@@ -18,7 +18,7 @@
 **Cost.** Once in each thousand offsets, the rest of a sensor's burst within that millisecond is kept as `doubtful time`, where 0.6.0 saved it.
 If reading resumes between two such records, the later one is late, and a table that stores late readings has the two swapped. Closing that needs the range to know offsets.
 
-**Tests.** `TestARecordsTimeDependsOnNoOtherRecord`, `TestReadingsOfOneMillisecondKeepTheirOrderOrAreSetAside`, `TestEqualElementsWithNoTimeAreNotOneReading` and `TestATimestampInAnotherUnitIsNone`.
+**Tests.** `TestARecordsTimeDependsOnNoOtherRecord` and `TestReadingsOfOneMillisecondKeepTheirOrderOrAreSetAside`, which [a later fix](a-burst-from-kafka-was-set-aside.md) replaced, `TestEqualElementsWithNoTimeAreNotOneReading` and `TestATimestampInAnotherUnitIsNone`.
 
 ## The fault tests' bursts
 
