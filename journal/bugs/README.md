@@ -16,6 +16,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Finalizing left a stopped node behind](finalizing-left-a-stopped-node-behind.md)
 - [Readers of one large commit killed their node](readers-of-a-large-commit-killed-their-node.md)
 - [A slow client lost the refusal of its message](a-slow-client-lost-the-refusal-of-its-message.md)
+- [A long commit waited twice in one outage](a-long-commit-waited-twice-in-one-outage.md)
 - [A query that looked at a migration was told that its snapshot was lost](a-look-at-a-migration-gave-a-lost-snapshot.md)
 
 ## Requests, locks and feeds

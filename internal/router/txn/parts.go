@@ -120,8 +120,9 @@ func (c *commit) confirmParts(ctx context.Context, stamp topology.Stamp) (decisi
 	if confirmed {
 		return decision, false, nil
 	}
-	if trouble != nil && deadline.Of(ctx).Long() {
-		// The Judge may be down in the same outage, for which even a long request waits only once.
+	hasWaited := trouble != nil && deadline.Of(ctx).Long()
+	if hasWaited {
+		// The Judge or the clock may be down in the same outage, for which even a long request waits only once.
 		var cancel context.CancelFunc
 		ctx, cancel = scheduler.WithTimeout(ctx, max(deadline.EndAfter-(scheduler.Now()-began), deadline.ElectionTime))
 		defer cancel()
@@ -133,6 +134,8 @@ func (c *commit) confirmParts(ctx context.Context, stamp topology.Stamp) (decisi
 		return decision, false, trouble
 	case err == nil && decision.Outcome == command.Undecided:
 		err = errRecordGone
+	case err == nil && hasWaited && c.coordinator.asker.AwaitVisible(ctx, decision.Stamp) != nil:
+		err = trouble
 	}
 	return decision, err != nil, err
 }

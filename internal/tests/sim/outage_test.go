@@ -8,6 +8,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
 	"shoal/internal/router/deadline"
+	"shoal/internal/values/sqlstate"
 )
 
 // outages take the majority of device 5's range away, until their result is called.
@@ -88,5 +89,46 @@ func TestALongCommitAcrossRangesIsRefusedInTimeAtEachStep(t *testing.T) {
 			t.Parallel()
 			strikeEachStep(t, 5*time.Millisecond, stayNear, commit, func(struck time.Duration) time.Duration { return struck + 2*time.Second })
 		})
+	}
+}
+
+// The clock stops just after the commit has read it, mostly short of the commit's stamp.
+func TestALongCommitThatTheJudgeSavesDoesNotWaitAfreshForTheClock(t *testing.T) {
+	const clockLost = 15 * time.Millisecond
+	mutations := []backend.Mutation{
+		{Table: listTable + 100, Device: deviceKey(1), New: listRow([]int{0})},
+		{Table: listTable + 100, Device: deviceKey(5), New: listRow([]int{0})},
+	}
+	inDoubt := 0
+	for run := range uint64(40) {
+		after := time.Duration(run%10) * 5 * time.Millisecond
+		stageDoubtFrom(t, *firstSeed+run/10, func(d doubt) {
+			stayNear(d)
+			var err error
+			began, ended := d.now, time.Duration(0)
+			d.clients.Go(func() {
+				err = d.call(d.coordinator.server, func(ctx context.Context, r *router.Router) error {
+					deadline.Of(ctx).NoteWork(deadline.LongWork)
+					return r.Commit(ctx, mutations)
+				})
+				ended = d.now
+			})
+			d.clients.sleep(clockLost)
+			defer d.isolate(d.bystander)()
+			d.clients.sleep(after)
+			defer d.lose(5)()
+			for ended == 0 {
+				d.clients.sleep(10 * time.Millisecond)
+			}
+			if ended-began > 2*time.Second {
+				t.Errorf("with the range lost %v after the clock, it ended at %v with %v", after, ended-began, err)
+			}
+			if sqlstate.Is(err, sqlstate.OutcomeUnknown) {
+				inDoubt++
+			}
+		})
+	}
+	if inDoubt == 0 {
+		t.Error("no commit was left in doubt")
 	}
 }

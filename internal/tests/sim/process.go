@@ -160,6 +160,9 @@ func (t *timeout) Err() error {
 
 func (p tasks) WithTimeout(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
 	t := &timeout{ctx, p.process, p.Now() + limit, false}
+	if outer, isLimited := ctx.(*timeout); isLimited {
+		t.at = min(t.at, outer.at)
+	}
 	return t, func() { t.canceled = t.canceled || t.Err() == nil }
 }
 
