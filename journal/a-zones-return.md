@@ -51,6 +51,9 @@ The cut lasted 30 s, and the hot spot jumped every 18 s. Each cell has three run
 
 So serving at once did not calm those seconds, and two starts were slower. Neither build had spare machines for more servers there.
 
+**The final build has no figure from this rig.** A second set of three ran on a host that withheld one to two cores. The old build's returns then began with 639, 1,204 and 668, and two stayed slow to the end, one with 1,114 failures.
+All three runs of the new build were ended by the rig's limit of 150 s, after their warm-up and before their report. Why they took longer than the old one's is not known. The same script on 54 nodes, with no quotas and 300 queries a second, ran to its end, and its return began with 95, 61 and 50.
+
 ## On 270 machines, the burst is at the hot range's voters
 
 With all the changes above, 1,080 nodes ran half of `veltra`, and a zone was cut off for 45 s. No query failed, and the return was slow for three seconds: 428, 913 and 383. The table was dealt once, 2 s after it.
