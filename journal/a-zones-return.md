@@ -52,7 +52,7 @@ The cut lasted 30 s, and the hot spot jumped every 18 s. Each cell has three run
 So serving at once did not calm those seconds, and two starts were slower. Neither build had spare machines for more servers there.
 
 **The final build has no figure from this rig.** A second set of three ran on a host that withheld one to two cores. The old build's returns then began with 639, 1,204 and 668, and two stayed slow to the end, one with 1,114 failures.
-All three runs of the new build were ended by the rig's limit of 150 s, after their warm-up and before their report. Why they took longer than the old one's is not known. The same script on 54 nodes, with no quotas and 300 queries a second, ran to its end, and its return began with 95, 61 and 50.
+All three runs of the new build were ended by the rig's limit of 150 s, after their warm-up and before their report. Starting 54 nodes one after the other took 19 s where the old build took 13, in two pairs on busy cores. That may be why, and its cause was not found. The same script on 54 nodes, with no quotas and 300 queries a second, ran to its end, and its return began with 95, 61 and 50.
 
 ## On 270 machines, the burst is at the hot range's voters
 
