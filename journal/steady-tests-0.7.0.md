@@ -47,3 +47,32 @@ These are the least times on crowded cores. None was made cheaper: each runs in 
 Keeping an unreadable message of 65 MiB allocated 4.4 GB in the scans of `rowtxn`'s rejecter, which nobody has looked into.
 
 **Wrong guess.** Reading suggested races in several tests of Kafka and of recovery, and none of them failed. Whole runs found both faults of the product, and repeats of single tests found neither.
+
+## The second session
+
+The same method, on the 152 tests that were new or changed since `39bcf87d`. Six cores were shared with others' builds and clusters, at a load of 60 to 170. Most tests were repeated only as they were soon after they landed.
+
+| Tests | How | Tests | Runs | Failures |
+| --- | --- | --- | --- | --- |
+| New or changed | Crowded | 153, of which 120 ran 50 times or more | 7,017 | 20, all of one test |
+| New or changed | 293 stops | 67 | 1,028 | 0 |
+| New or changed, of the first 123 | `-race` | 79 | 790 | 2, of the same test |
+| New or changed, of real nodes | Three at once on two cores | 15 | 238 | 0 |
+| `TestSeeds` | CI's 3,000 seeds and 1,000 new ones | | 4,000 | 0 |
+| Whole packages | Once or twice | 73 packages | | 0 |
+| `shoal torture` | All scenarios once, six again, and `backup` with a bucket three more times | | 28 | 1 |
+
+| Cause | Shown by | Remedy |
+| --- | --- | --- |
+| **The product:** a node that asks one replica of the meta range at a time hedged after the call's own limit, and the two timers raced | `TestANodeOfACrowdThatHearsNoReplicaDialsOneAtATime`: 20 of 50 runs, and 0 of 240 since | It does not hedge |
+| **The product:** [a long commit waited twice in one outage](bugs/a-long-commit-waited-twice-in-one-outage.md) | Other seeds of one test of the simulation: 7 of 69 | It waits once |
+| Four findings of the linter | Two of four runs | Fixed |
+| `TestQuietNodesKeepTheirServersWhoeverHasLoaded` had come to check only two servers of one share | Reading | It checks all of its zone's, in every share |
+
+**Open.** Torture's `backup` with a failing bucket failed once, when `shoal backup` outlasted its 90 s at a load of 140. The run's logs were lost. In three more runs the backup took 36 to 78 s, and in two of `39bcf87d` beside them 22 and 44.
+Its own CPU time was under a second, and the nodes' statements took 0.5 to 2 s each, so starvation is the likely cause. Those few runs do not rule out that backups have become slower on starved nodes. The scenario passed in the full run, which had all cores.
+
+`TestSeals` can fail falsely after any change of timing, if only a replica that is becoming a leftover names a segment. That was seen in a trial build, and the check is unchanged.
+
+**What the method missed.** `sql/plan`'s pinned formats failed on main for most of an hour, and a reviewer found that. The package takes 13 ms, but it had no changed test and came late in the order. Run all the quick packages first.
+The simulation's scripted tests use one seed, so repeating them shows nothing: only one of them was tried with other seeds, and that found a fault.
