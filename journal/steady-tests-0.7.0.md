@@ -74,5 +74,5 @@ Its own CPU time was under a second, and the nodes' statements took 0.5 to 2 s e
 
 `TestSeals` can fail falsely after any change of timing, if only a replica that is becoming a leftover names a segment. That was seen in a trial build, and the check is unchanged.
 
-**What the method missed.** `sql/plan`'s pinned formats failed on main for most of an hour, and a reviewer found that. The package takes 13 ms, but it had no changed test and came late in the order. Run all the quick packages first.
+**What the method missed.** `sql/plan`'s pinned formats failed on main for most of an hour, and a model that reviewed other changes found that. The package takes 13 ms, but it had no changed test and came late in the order. Run all the quick packages first.
 The simulation's scripted tests use one seed, so repeating them shows nothing: only one of them was tried with other seeds, and that found a fault.
