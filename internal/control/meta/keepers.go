@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/clock"
@@ -182,7 +183,20 @@ func (c *Client) TendKeepers(ctx context.Context, nodes []backend.NodeStatus) er
 
 // A cluster of over crowd nodes spreads sound keepers better only after spreadAfter. The clock stops until this
 // node has finished a change, and a zone that returns keeps it busiest just when the keepers could move back there.
-const crowd, spreadAfter = 64, 2 * time.Minute
+// One that has just grown waits only for spreadAfterJoins: its keepers are whichever nodes came first, and one zone may have most of them.
+const crowd, spreadAfter, spreadAfterJoins = 64, 2 * time.Minute, 5 * time.Second
+
+// growth tells when a node last saw the number of members rise. The zero value has seen none.
+type growth struct{ members, at atomic.Int64 }
+
+// isRecent takes the present number, and reports whether it has risen in the last spreadAfter.
+func (g *growth) isRecent(members int, now time.Duration) bool {
+	if before := g.members.Swap(int64(members)); before != 0 && int64(members) > before {
+		g.at.Store(int64(now))
+	}
+	at := time.Duration(g.at.Load())
+	return at != 0 && now-at < spreadAfter
+}
 
 // spreadCanWait reports whether a change would only spread the keepers, and has not been wanted for long.
 func (c *Client) spreadCanWait(current clock.Set, wanted []topology.NodeID, nodes []backend.NodeStatus) bool {
@@ -192,10 +206,14 @@ func (c *Client) spreadCanWait(current clock.Set, wanted []topology.NodeID, node
 			sound++
 		}
 	}
+	patience := spreadAfter
+	if c.growth.isRecent(len(nodes), wait.Uptime()) {
+		patience = spreadAfterJoins
+	}
 	if len(nodes) <= crowd || sound != len(wanted) || slices.Equal(wanted, current.Nodes()) {
 		c.spreadWantedAt.Store(0)
 		return false
 	}
 	c.spreadWantedAt.CompareAndSwap(0, int64(wait.Uptime()))
-	return wait.Uptime()-time.Duration(c.spreadWantedAt.Load()) < spreadAfter
+	return wait.Uptime()-time.Duration(c.spreadWantedAt.Load()) < patience
 }
