@@ -164,6 +164,43 @@ It had the default first load, and the first two fixes of the generator. What ea
 
 Both causes in the first row were then changed. These machines also slowed every 2 s, with more work in the tunnel and none in the nodes, so they are no good stand-in for 490.
 
+## The third table
+
+`eca81fd8`, on the way to 0.7.0, ran on 492 other machines with eight generators. Stolen time was 3, 7 and 52%. [Its figures](figures-on-machines-0.7.0.md) list every run, and what stands in the way of each target.
+
+| | 0.6.0, on other machines | Now | The limit |
+| --- | --- | --- | --- |
+| A first load of 1,024 posts at once | Stands still, on these too | 28.6 s | |
+| p50; p99 in a calm second | 30; 104 | 19; 62 | 10; about 25 |
+| p99 in a typical second without a zone; after its return | | 122; 100 | |
+| The worst second; failed queries | 2,195; 170 | 1,540; 26 | |
+| The nodes' cores | 75 | 82 | 22 |
+
+These waits and roles are of seconds 18 to 66, before the zone's loss.
+
+| Request | In all | Socket and queue | Clock | Network | Closing | Commit | Execution |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Typical query | 12.4 | 0.1 | **9.0** | 2.2 | 0.4 | | 0.6 |
+| Slowest 1% | 126 | 25 | **63** | 28 | 5 | | 5 |
+| Typical post | 43.5 | | 14.8 | | | **27.8** | 0.9 |
+| Slowest 1% | 216 | | 49 | | | **162** | 3 |
+
+| Role | Machines | Computing | Sending | On disk | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| Voters | 103 | 11 | 30 | 1.3 | 5 | 53 |
+| Servers | 291 | 15.5 | 25 | 0 | 3 | 57 |
+| Relays | 30 | 7 | 32 | 0 | 3 | 58 |
+| Keepers | 5 | 14 | 37 | 0.2 | 6 | 43, and **7 on one** |
+| No role | 63 | 4 | 11 | 0 | 9 | 76 |
+
+| Phase | Half; 90%; the last, in s | The worst p99, ms | Why the last were last |
+| --- | --- | --- | --- |
+| Joining | 8.9; 9.7; 10.1 | | Not traced |
+| A jump | | 553 calm, and 1,057 after the return | Not traced here. On 54 machines, jumps waited for copies |
+| A machine's loss | | 133 | |
+| A zone's loss and repair | 28.0; 32.7; 37.6 | 836 at the cut, 1,540 nine seconds later, and 766 in repair | `--dead-after` is 20 s of it. At the worst the keepers changed, and 41 to 69 machines were full with new connections |
+| Its return | 1.4; 1.9; 12.9, from sampled queries | 1,245, with a jump | Not traced |
+
 ## Five times the load on 36 four-core machines
 
 `a1c04a01` ran 100,000 queries and 2.5 million readings a second for 60 s, with a jump every 20 s, nine generators and no faults.

@@ -69,6 +69,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 
 ## Zones
 
+- [A new cluster kept its clock in one zone](a-new-cluster-kept-its-clock-in-one-zone.md)
 - [A returned zone's servers took no work](a-returned-zones-servers-took-no-work.md): G803
 
 ## Floods
