@@ -14,6 +14,31 @@
 
 The median of the worst 10 s is 9% higher, and just above the range of 0.6.0. The ranges overlap, so three runs cannot tell that from noise.
 
+## After the last fixes
+
+The same method compared 0.6.0 (`abc7f2a0`) with `6ae49736`, which also has the changes to large writes, zones, overload, the clock and background work. The columns are in the order of the runs, and there were no others.
+Each run kept up with 20,000 queries and 500,000 readings a second. No query failed, and no answer was wrong. The host's other tenants took under a tenth of a core.
+
+| Measure | 0.6.0 | 0.7.0 | 0.6.0 | 0.7.0 | 0.6.0 | 0.7.0 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Query p50, ms | 2.61 | 2.66 | 2.58 | 2.62 | 2.64 | 2.53 |
+| Query p99 | 7.26 | 7.39 | 7.33 | 7.42 | 7.30 | 6.85 |
+| Query p99.9 | 12.0 | 11.8 | 12.4 | 12.2 | 14.1 | 10.6 |
+| The slowest query | 27.3 | 24.6 | 27.8 | 28.9 | 38.7 | 25.1 |
+| Query p99 in the worst 10 s | 7.46 | 7.74 | 7.62 | 8.03 | 7.46 | 6.94 |
+| The same in the worst second | 10.9 | 9.66 | 12.0 | 12.5 | 15.7 | 9.22 |
+| Write acknowledgement p99 | 20.9 | 21.1 | 21.2 | 21.0 | 20.7 | 19.8 |
+| Cores, all nodes | 6.87 | 7.62 | 7.10 | 7.50 | 7.17 | 6.45 |
+| GiB, all nodes | 5.31 | 5.44 | 5.32 | 5.30 | 5.35 | 5.31 |
+| The generator's cores | 3.22 | 3.40 | 3.33 | 3.44 | 3.36 | 3.05 |
+| The nodes' cores for each of the generator's | 2.13 | 2.24 | 2.13 | 2.18 | 2.13 | 2.11 |
+
+0.7.0's median is 4% higher in the worst 10 s and 6% higher in cores, and both lie above 0.6.0's range. Its third run is the best of the six, and its means are 1% and 2% higher.
+The generator was one program with one load, and its cores rose and fell with the nodes'. So part of the spread is probably the machine's speed. Counted against the generator, 0.7.0's median takes 2% more cores.
+
+Three runs neither show a cost of a few percent nor rule it out. The median of the worst 10 s was the higher one in both comparisons on this page. No commit was timed by itself here.
+The first to try would be `8e487a6c` and `b34c229d`, which change when background work runs, and were tuned on tight cores.
+
 ## A follower at full rate
 
 One run on the same kind of machine had six nodes, all of `veltra`'s readings and queries, and `shoal backup --follow`.

@@ -8,6 +8,8 @@
 
 **Fix.** A team always takes its own zone's requests, and loads what is read at once. When the first of many nodes that fell silent together returns, the silence of the rest counts anew. [A zone's return](../a-zones-return.md) has the options and figures.
 
+**The case** was right three times on `3a6e6c7f`, on six cores of a busy host, with its data in memory. After the return the zone routed 30, 32 and 30%, against 32, 39 and 33% in calm. The worst second from the return on had a p99 of 32, 28 and 54 ms, though the second run had one of 3.2 s before its cut. The control was right. Beside the third run, 0.6.0 routed 10% against 34%.
+
 **Cost.** A server that lacks a cool range passes its reads on, which is one more hop. If only part of a lost zone returns, the repair of the rest waits up to `--dead-after` more, once.
 
 **Tests.** `TestQuietNodesKeepTheirServersWhoeverHasLoaded`, `TestAServerThatRestsLoadsOnlyWhatIsReadAndThroughItsFeeder`, `TestNoServerLoadsFromAVoterThatIsOutOfTouch`, `TestVotersAreSparedTheReadsOfOtherSharesServersWhileAShareLoads`,

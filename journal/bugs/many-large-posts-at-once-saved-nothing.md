@@ -10,4 +10,6 @@
 
 **Test.** `internal/router/offers`, and in the simulation `TestLargeWritesDoNotBuryARangeThatHasNoLeader`, which now allows no command at all, and the five beside it.
 
+**The case** was right three times on `3a6e6c7f`, on six cores of a busy host, with its data in memory. 200 posts at once saved 1,077, 1,038 and 1,412, where 8 saved 412, 948 and 734. Of the 200's posts, 69, 102 and 111 were refused, and none was told of a missing majority. The control was right. Beside the second run, 0.6.0 saved 53 against 1,078.
+
 **Cost.** Two new messages from cluster version 8. The first large command after a pause waits one more round trip. Until an upgrade is finalized, nothing paces large writes at a range that has no leader.

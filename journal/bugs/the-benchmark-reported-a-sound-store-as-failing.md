@@ -16,7 +16,7 @@
 
 **Tests.** In `bench`: `TestClientsGetEvenSharesOfEachZoneAndMachine`, `TestAClientThatLookedEarlyTakesTheFirstOnesNodes`, `TestAQueryThatQueuesForHalfItsTimeoutIsDroppedAndCountsAsFailed` and `TestAPoolUnderFaultsOutlastsTheLossOfAZone`. In `report`: `TestEachClientsQueueingOutlastsAMerge`.
 
-**The case** fixes the pool at 24 connections after the loss, which need a mean below about 45 ms. It ran on six shared cores, of which the host took up to a fifth, and is **not confirmed three times**.
+**The case** fixes the pool at 24 connections after the loss, which need a mean below about 45 ms. It has been right only once, so **the bug stays open**. It first ran on six shared cores, of which the host took up to a fifth.
 
 | Build | Runs of the case | Its control |
 | --- | --- | --- |
@@ -24,5 +24,16 @@
 | [After that](../the-generators-pool.md) | One was right, with no failure (34 ms). Two could not tell (179 and 214 ms) | Could not tell (70 ms) |
 
 Wherever the clients' figures were kept, all three fell behind alike and went on completing queries. 0.6.0's generator passed the control once (40 ms).
+
+It then ran three times on `3a6e6c7f`, on six cores of its own, with its data in memory, beside four other cases on a 32-core machine. That machine was not quiet either.
+
+| Cores that the host took, of 32 | The case | The witness's median | Its course (the cut lasts from second 8 to 48) |
+| --- | --- | --- | --- |
+| 8.8 | Could not tell | 62 ms | Over 1% of the queries failed in each of seconds 0 to 32 |
+| 2.8 | **Failed**, with 8,080 of 89,794 queries | 35 ms | The p99 was 42 to 79 ms until second 38. Over 1% failed in each of seconds 42 to 53 |
+| 6.2 | **Failed**, with 4,163 of 90,402 | 44 ms | The p99 was 2.3 s in second 5. Over 1% failed in each of seconds 6 to 21, and it was 61 ms in second 32 |
+
+The witness was never refused. Beside the first run, neither the control (59 ms) nor the case on 0.6.0 (58 ms) could tell.
+The first and third runs were behind before the cut, so the lost zone did not start their trouble. The second held for 30 s without the zone, and why it then fell behind is not known. The clients' own figures were not kept.
 
 **Cost.** A query that waits out a stall of 2.5 to 5 s in the generator now counts as failed, and not as slow. All clients of a run must be of one build.
