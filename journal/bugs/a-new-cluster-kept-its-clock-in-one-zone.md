@@ -13,6 +13,11 @@
 | Never wait while one zone has a majority of the keepers | Reasoned. After a zone's loss one of the other two always has, so every return would stop the clock at its busiest |
 | Do not wait at all after a join | Reasoned. The keepers would change many times while hundreds join |
 
-**What is left.** The two minutes still hold after a zone's return, and for a node that comes to lead the meta range after the last join. Losing the zone with three keepers then stops the clock until it is back.
+That left the two minutes after a zone's return, and for a node that came to lead the meta range after the last join. The run was repeated with it, and no query failed. The order of joining differs from run to run, so that alone proves little.
 
-**The test** is `TestALargeClusterThatHasJustGrownSpreadsItsKeepersSoon`. The run was repeated with the fix, and no query failed. The order of joining differs from run to run, so that alone proves little.
+**The second fix** replaced the count of members with one rule: a change that ends the clock's dependence on one zone waits 5 s, whatever the reason. That is the first option above, with a wait that outlasts [the burst of a return](../a-zones-return.md), which took three seconds on 270 machines.
+Only changes that nothing depends on, such as of slow keepers, still wait two minutes.
+
+**Cost.** The clock's brief stop comes 5 s after a return, when its servers may still be loading their copies. That was not timed on separate machines.
+
+**The test** is `TestALargeClusterSoonSpreadsKeepersThatDependOnOneZone`. It replaces `TestALargeClusterThatHasJustGrownSpreadsItsKeepersSoon`, which required the two minutes where no node had joined.

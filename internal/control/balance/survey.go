@@ -78,6 +78,26 @@ func (b *Balancer) Ranges(ctx context.Context) ([]backend.RangeStatus, error) {
 	return ranges, err
 }
 
+// Descriptions is Ranges, and also returns for each range the earlier descriptions that some of its voters still hold.
+func (b *Balancer) Descriptions(ctx context.Context) ([]backend.RangeStatus, map[topology.RangeID][]*topology.Range, error) {
+	ranges, answers, err := b.survey(ctx)
+	newest, earlier := map[topology.RangeID]*topology.Range{}, map[topology.RangeID][]*topology.Range{}
+	for _, r := range ranges {
+		newest[r.Range.ID] = r.Range
+	}
+	for node, held := range answers {
+		for _, seen := range held.Sightings {
+			own := seen.Status.Range
+			if r := newest[own.ID]; r != nil && own.Generation < r.Generation {
+				if member, listed := r.ReplicaOn(node); listed && member.Role.Votes() {
+					earlier[r.ID] = append(earlier[r.ID], own)
+				}
+			}
+		}
+	}
+	return ranges, earlier, err
+}
+
 // survey also returns each node's answer.
 func (b *Balancer) survey(ctx context.Context) ([]backend.RangeStatus, map[topology.NodeID]holdings, error) {
 	everything := keys.Span{Start: keys.Min, End: keys.Max}

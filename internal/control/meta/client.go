@@ -44,7 +44,6 @@ type Config struct {
 type Client struct {
 	// spreadWantedAt is the uptime from which spreadCanWait has put a change off, or 0.
 	spreadWantedAt atomic.Int64
-	growth         growth
 
 	transport *transport.Transport
 	clock     *clock.Clock

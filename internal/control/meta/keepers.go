@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"shoal/internal/clock"
@@ -181,21 +180,21 @@ func (c *Client) TendKeepers(ctx context.Context, nodes []backend.NodeStatus) er
 	return err
 }
 
-// A cluster of over crowd nodes spreads sound keepers better only after spreadAfter. The clock stops until this
-// node has finished a change, and a zone that returns keeps it busiest just when the keepers could move back there.
-// One that has just grown waits only for spreadAfterJoins: its keepers are whichever nodes came first, and one zone may have most of them.
-const crowd, spreadAfter, spreadAfterJoins = 64, 2 * time.Minute, 5 * time.Second
+// A cluster of over crowd nodes replaces sound keepers only after spreadAfter, since the clock stops until this node has finished a change.
+// While the clock depends on one zone, it waits only for rescueAfter. That outlasts the new links of a zone that returns, which keep this node busiest.
+const crowd, spreadAfter, rescueAfter = 64, 2 * time.Minute, 5 * time.Second
 
-// growth tells when a node last saw the number of members rise. The zero value has seen none.
-type growth struct{ members, at atomic.Int64 }
-
-// isRecent takes the present number, and reports whether it has risen in the last spreadAfter.
-func (g *growth) isRecent(members int, now time.Duration) bool {
-	if before := g.members.Swap(int64(members)); before != 0 && int64(members) > before {
-		g.at.Store(int64(now))
+// dependsOnAZone reports whether the loss of one zone would take the majority of some keepers.
+func dependsOnAZone(keepers []topology.NodeID, nodes []backend.NodeStatus) bool {
+	inZone := map[string]int{}
+	for _, node := range nodes {
+		if slices.Contains(keepers, node.ID) {
+			if inZone[node.Zone]++; 2*inZone[node.Zone] >= len(keepers) {
+				return true
+			}
+		}
 	}
-	at := time.Duration(g.at.Load())
-	return at != 0 && now-at < spreadAfter
+	return false
 }
 
 // spreadCanWait reports whether a change would only spread the keepers, and has not been wanted for long.
@@ -207,8 +206,8 @@ func (c *Client) spreadCanWait(current clock.Set, wanted []topology.NodeID, node
 		}
 	}
 	patience := spreadAfter
-	if c.growth.isRecent(len(nodes), wait.Uptime()) {
-		patience = spreadAfterJoins
+	if dependsOnAZone(current.Nodes(), nodes) && !dependsOnAZone(wanted, nodes) {
+		patience = rescueAfter
 	}
 	if len(nodes) <= crowd || sound != len(wanted) || slices.Equal(wanted, current.Nodes()) {
 		c.spreadWantedAt.Store(0)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
@@ -88,29 +87,19 @@ func TestALargeClusterPutsOffOnlyAChangeThatSpreadsSoundKeepers(t *testing.T) {
 	}
 }
 
-func TestALargeClusterThatHasJustGrownSpreadsItsKeepersSoon(t *testing.T) {
-	var nodes []backend.NodeStatus
-	for id := range topology.NodeID(crowd + 2) {
-		nodes = append(nodes, backend.NodeStatus{Node: topology.Node{ID: id + 1}, State: backend.NodeLive})
-	}
-	current, wanted := clock.FirstSet(1, 2, 3, 4, 5), []topology.NodeID{1, 2, 3, 4, 6}
-	for name, test := range map[string]struct {
-		before int
-		since  time.Duration
-		waits  bool
-	}{
-		"a node has just joined": {crowd + 1, 0, false},
-		"it joined long ago":     {crowd + 1, spreadAfter, true},
-		"none has joined":        {crowd + 2, 0, true},
-	} {
-		c := new(Client)
-		if !c.spreadCanWait(current, wanted, nodes[:test.before]) || !c.spreadCanWait(current, wanted, nodes) {
-			t.Errorf("%s: it did not wait at first", name)
+func TestALargeClusterSoonSpreadsKeepersThatDependOnOneZone(t *testing.T) {
+	for zones, waits := range map[string]bool{"aaabbc": false, "acccab": false, "aabbcc": true, "aabbcd": true, "aaaaaa": true} {
+		var nodes []backend.NodeStatus
+		for id := range topology.NodeID(crowd + 1) {
+			nodes = append(nodes, backend.NodeStatus{Node: topology.Node{ID: id + 1, Zone: string(zones[id%6])}, State: backend.NodeLive})
 		}
-		c.growth.at.Add(-int64(test.since))
-		c.spreadWantedAt.Add(-int64(spreadAfterJoins))
-		if got := c.spreadCanWait(current, wanted, nodes); got != test.waits {
-			t.Errorf("%s: after %v, waiting is %v", name, spreadAfterJoins, got)
+		c, current, wanted := new(Client), clock.FirstSet(1, 2, 3, 4, 5), []topology.NodeID{1, 3, 4, 5, 6}
+		if !c.spreadCanWait(current, wanted, nodes) {
+			t.Errorf("in the zones %s it did not wait at first", zones)
+		}
+		c.spreadWantedAt.Add(-int64(rescueAfter))
+		if got := c.spreadCanWait(current, wanted, nodes); got != waits {
+			t.Errorf("in the zones %s, after %v, waiting is %v", zones, rescueAfter, got)
 		}
 	}
 }

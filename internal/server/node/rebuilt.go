@@ -47,7 +47,7 @@ func (n *Node) checkRebuilt(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case n.rebuilt.Load() && s.passed >= n.paused.lastEnd() && !n.gossip.WasCutOff(wait.Uptime()-s.passed):
+	case n.rebuilt.Load() && !n.wasAwaySince(s.passed):
 		return nil
 	case s.failure != nil && asked.Before(s.until):
 		return s.failure
@@ -63,6 +63,11 @@ func (n *Node) checkRebuilt(ctx context.Context) error {
 	}
 	s.until = time.Now().Add(time.Duration(len(n.meta.View().Nodes)) * failureLifePerNode)
 	return s.failure
+}
+
+// wasAwaySince reports whether the node has been paused or cut off since an uptime.
+func (n *Node) wasAwaySince(uptime time.Duration) bool {
+	return uptime < n.paused.lastEnd() || n.gossip.WasCutOff(wait.Uptime()-uptime)
 }
 
 // surveyRebuilt asks the cluster which ranges count on this node, or on one that it may have been, since

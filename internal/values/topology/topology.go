@@ -131,6 +131,15 @@ func ReadRange(in *wire.Reader) *Range {
 	return r
 }
 
+// GroupOf describes nodes that decide by a majority, such as the clock's keepers, as a range's voters.
+func GroupOf(nodes []NodeID) *Range {
+	group := &Range{Replicas: make([]Replica, len(nodes))}
+	for i, node := range nodes {
+		group.Replicas[i] = Replica{Node: node, Role: Voter}
+	}
+	return group
+}
+
 // HasMajority reports whether most of the range's voters pass a test, in each half of a joint configuration.
 func (r *Range) HasMajority(passes func(NodeID) bool) bool {
 	for _, other := range [...]Role{IncomingVoter, OutgoingVoter} {
