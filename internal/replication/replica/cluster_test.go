@@ -75,11 +75,13 @@ type testNode struct {
 	// lastNote is Anchors.Last.
 	lastNote []byte
 	// lives counts those that have ended.
-	lives Life
+	lives, vouched Life
 }
 
-func (n *testNode) Current() Life { return Life(n.id)<<32 | n.lives }
-func (n *testNode) Renew(string)  { n.lives++ }
+func (n *testNode) Current() Life   { return Life(n.id)<<32 | n.lives }
+func (n *testNode) Renew(string)    { n.lives++ }
+func (n *testNode) Vouch(life Life) { n.vouched = life }
+func (n *testNode) Vouched() Life   { return n.vouched }
 
 type testDisk struct {
 	fs    *vfs.MemFS

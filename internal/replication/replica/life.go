@@ -16,13 +16,16 @@ type Lives interface {
 	Current() Life
 	// Renew ends the present life, for a reason that the Host has found.
 	Renew(why string)
+	// Vouch keeps an operator's word for a life beyond this process, and Vouched returns the last such life, or 0.
+	Vouch(Life)
+	Vouched() Life
 }
 
 // Finalize tells the Host that the cluster has reached version 7, from which ranges record their members' lives.
 func (h *Host) Finalize() { h.post(func() { h.finalized = true }) }
 
 // Vouch takes an operator's word that the node's disk was not rolled back before the given life. None of its replicas is
-// then suspect while that life and this process last. It reports false, and does nothing, if the life has ended.
+// then suspect while that life lasts. It reports false, and does nothing, if the life has ended.
 func (h *Host) Vouch(ctx context.Context, life Life) (bool, error) {
 	return wait.For(ctx, func(done func(bool, error)) { h.StartVouch(life, func(taken bool) { done(taken, nil) }) })
 }
@@ -32,7 +35,9 @@ func (h *Host) StartVouch(life Life, done func(taken bool)) {
 	h.postAlways(func() {
 		taken := life == h.life && !h.stopped
 		if taken {
-			h.vouched = true
+			if h.vouched = true; h.config.Lives != nil {
+				h.config.Lives.Vouch(life)
+			}
 			h.tickQuickly()
 		}
 		done(taken)
@@ -44,7 +49,7 @@ func (h *Host) readLife() {
 	if h.config.Lives != nil {
 		if life := h.config.Lives.Current(); life != h.life {
 			first := h.life == 0
-			if h.life, h.vouched = life, false; !first && !h.stopped {
+			if h.life, h.vouched = life, life == h.config.Lives.Vouched(); !first && !h.stopped {
 				h.beginLife()
 			}
 		}

@@ -135,6 +135,31 @@ func TestAVouchEndsAWaitOnlyForThePresentLife(t *testing.T) {
 	})
 }
 
+func TestAVouchOutlastsItsProcessAndNotItsMachine(t *testing.T) {
+	inBothVersions(t, 1, 3, 3, func(c *cluster) {
+		c.mustWrite(devices, testKey(1))
+		c.crashAll()
+		c.start(1)
+		c.start(2)
+		c.vouch(1)
+		c.run(time.Second)
+		c.crash(1)
+		c.start(1)
+		c.vouch(2)
+		c.run(time.Second)
+		c.mustWait(Wait{Missing: []topology.NodeID{3}, Suspects: []topology.NodeID{1}})
+		c.kill(2)
+		c.start(2)
+		c.run(time.Second)
+		c.mustWait(Wait{Missing: []topology.NodeID{3}, Suspects: []topology.NodeID{1}})
+		c.vouch(1)
+		c.run(time.Second)
+		c.mustServeWithin(0)
+		c.start(3)
+		c.check()
+	})
+}
+
 func TestMachinesThatRebootInTurnCostNoWait(t *testing.T) {
 	inBothVersions(t, 1, 3, 3, func(c *cluster) {
 		c.split(devices, testKey(5))

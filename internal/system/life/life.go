@@ -50,6 +50,8 @@ type Memory struct {
 	born        atomic.Int64
 	log, keeper Note
 	timers      [timerSlots]timerSlot
+	// vouched is the last life for which an operator has vouched. A program that does not know it leaves it alone.
+	vouched atomic.Uint64
 }
 
 // MemoryBytes is the size of a Memory.
@@ -125,6 +127,12 @@ func (l *Lives) renewLocked(why string) {
 	l.renewedAt = l.Machine.Uptime()
 	l.Logger.Warn("this node cannot prove that its disk is current, so it counts for less until its peers have confirmed that", "reason", why)
 }
+
+// Vouch keeps an operator's word that the disk was not rolled back before a life, for as long as that life lasts.
+func (l *Lives) Vouch(id ID) { l.Memory.vouched.Store(uint64(id)) }
+
+// Vouched returns the last life that Vouch was given, or 0.
+func (l *Lives) Vouched() ID { return ID(l.Memory.vouched.Load()) }
 
 // StoodStill takes the time for which a part of the node has not run, before that part does anything else.
 // A machine that is put back with its memory, and has its timer put forward, sees no more than that.

@@ -32,8 +32,12 @@ func TestALifeOutlastsItsProcessAndNotItsMemory(t *testing.T) {
 	timer := PeerTimer{1, 2, 3}
 	first.KeepPeerTimer(5, timer)
 	born := first.Current()
+	first.Vouch(born)
 	machine.uptime += time.Minute
 	second := open(memory, machine, 77)
+	if second.Vouched() != born {
+		t.Error("a restart forgot a vouch")
+	}
 	if second.Current() != born || second.Age() != time.Minute || second.PeerTimer(5) != timer || second.PeerTimer(5+timerSlots) != (PeerTimer{}) {
 		t.Errorf("after a restart, life %x of %x is %v old, and has the timer %v", second.Current(), born, second.Age(), second.PeerTimer(5))
 	}
