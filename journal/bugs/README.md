@@ -65,12 +65,15 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Kubernetes took the last majority, or every pod from the Service](kubernetes-took-the-last-majority.md)
 - [Dropped tables were freed at one in five seconds](dropped-tables-were-freed-one-at-a-time.md)
 - [The search of 3,000 seeds filled whatever memory it had](the-search-of-seeds-filled-its-memory.md)
-- [A returned zone is ready while the meta range still needs another (open)](a-zone-was-ready-during-a-move.md)
+- [A returned zone was ready while the meta range still needed another](a-zone-was-ready-during-a-move.md)
 
 ## Zones
 
 - [A new cluster kept its clock in one zone](a-new-cluster-kept-its-clock-in-one-zone.md)
 - [A returned zone's servers took no work](a-returned-zones-servers-took-no-work.md): G803
+- [A server's death moved most of its zone's quiet nodes](a-servers-death-moved-its-zone.md): K867
+- [A new leader of the meta range could record sound nodes as dead](a-new-leader-recorded-sound-nodes-as-dead.md)
+- [A restart forgot a vouch](a-restart-forgot-a-vouch.md)
 
 ## Floods
 

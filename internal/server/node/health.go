@@ -231,36 +231,3 @@ func (n *Node) watchCertificate(ctx context.Context) {
 		}
 	}
 }
-
-// deathWatch is which nodes the events last called dead. It is nil until they have been read.
-type deathWatch map[topology.NodeID]bool
-
-// reportDeaths records each node that has died or returned. The meta range's leader calls it.
-func (n *Node) reportDeaths(ctx context.Context, dead *deathWatch) {
-	if *dead == nil {
-		events, err := n.meta.Events(ctx, backend.ClusterEvents)
-		if err != nil {
-			return // The next round tries again.
-		}
-		*dead = deathWatch{}
-		for _, event := range events {
-			if event.Kind == backend.EventNodeDead || event.Kind == backend.EventNodeReturned {
-				(*dead)[event.Node] = event.Kind == backend.EventNodeDead
-			}
-		}
-	}
-	for _, member := range n.gossip.Members() {
-		event := backend.Event{Node: member.ID, Reason: fmt.Sprintf("node %d on machine %s ", member.ID, member.Machine)}
-		switch {
-		case member.State == backend.NodeDead && !(*dead)[member.ID]:
-			event.Kind, event.Reason = backend.EventNodeDead, event.Reason+"has fallen silent, and its replicas are rebuilt wherever another machine can take them"
-		case member.State == backend.NodeLive && (*dead)[member.ID]:
-			event.Kind, event.Reason = backend.EventNodeReturned, event.Reason+"answers again"
-		default:
-			continue
-		}
-		(*dead)[member.ID] = event.Kind == backend.EventNodeDead
-		n.log.Warn(event.Reason)
-		n.meta.Record(event)
-	}
-}

@@ -169,6 +169,8 @@ func (d *Dealer) dealTeam(now time.Duration, z *zone, former topology.Team, shar
 		}
 		team.Servers = append(team.Servers, seats.keep(servers, each, nth))
 	}
-	seats.fill(&team)
+	if seats.fill(&team); shares == 0 && len(former.Servers) == 1 {
+		team.Servers[0], team.Relays = inFormerSeats(team.Servers[0], former.Servers[0]), inFormerSeats(team.Relays, former.Relays)
+	}
 	return team
 }

@@ -10,7 +10,7 @@ import (
 // seating gives a zone's nodes their seats in its team.
 type seating struct {
 	zone *zone
-	// hasCopies means that a server has something to lose. Otherwise the seats go by rank alone, which all nodes can work out.
+	// hasCopies means that a server has something to lose. Otherwise rank alone says who has a seat.
 	hasCopies bool
 	// ranked has the live members, of which the first fittest are equally fit.
 	ranked  []topology.Node
@@ -64,6 +64,26 @@ func (s *seating) fill(team *topology.Team) {
 			s.fillSeat(&seats[i], nth, s.ranked)
 		}
 	}
+}
+
+// inFormerSeats returns some nodes in an order in which those of former have their seats again, as far as there are so many.
+// A node picks its servers by seat, so only those who asked one that has gone then need a new link.
+func inFormerSeats(nodes, former []topology.NodeID) []topology.NodeID {
+	seats := make([]topology.NodeID, len(nodes))
+	var others []topology.NodeID
+	for _, id := range nodes {
+		if i := slices.Index(former, id); i >= 0 && i < len(seats) {
+			seats[i] = id
+		} else {
+			others = append(others, id)
+		}
+	}
+	for i := range seats {
+		if seats[i] == 0 {
+			seats[i], others = others[0], others[1:]
+		}
+	}
+	return seats
 }
 
 // fillSeat also replaces a node whose machine is no longer spare, if one that is has no role.

@@ -68,18 +68,25 @@ func TestRolesLeaveTheEarliestMachinesToTheData(t *testing.T) {
 	}
 }
 
-func TestTheLossOfAQuietNodeMovesFewOthers(t *testing.T) {
-	c := newCrowd(600, 2)
-	c.deal()
-	before, moved := c.plans(), 0
-	c.node(100).State = backend.NodeDead
-	c.deal()
-	for id, plan := range c.plans() {
-		if len(plan.Home) > 0 && len(before[id].Home) > 0 && !slices.Contains(before[id].Home[:2], plan.Home[0]) {
-			moved++
+func TestOneLossMovesFewNodes(t *testing.T) {
+	for name, choose := range map[string]func(topology.Team) topology.NodeID{
+		"a quiet node":     func(topology.Team) topology.NodeID { return 100 },
+		"the first server": func(team topology.Team) topology.NodeID { return team.Servers[0][0] },
+		"the third server": func(team topology.Team) topology.NodeID { return team.Servers[0][2] },
+		"a relay":          func(team topology.Team) topology.NodeID { return team.Relays[0] },
+	} {
+		c := newCrowd(600, 2)
+		lost := choose(c.deal().Teams[0])
+		before, moved := c.plans(), 0
+		c.node(lost).State = backend.NodeDead
+		c.deal()
+		for id, plan := range c.plans() {
+			if len(plan.Home) > 0 && len(before[id].Home) > 0 && !slices.Contains(before[id].Home[:2], plan.Home[0]) {
+				moved++
+			}
 		}
-	}
-	if moved > 60 {
-		t.Errorf("%d nodes need a new link", moved)
+		if moved > 60 {
+			t.Errorf("after the loss of %s, %d nodes need a new link", name, moved)
+		}
 	}
 }
