@@ -126,6 +126,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Two clusters shared one session of MQTT](two-clusters-shared-an-mqtt-session.md): N933
 - [Sparkplug lost what a stop had left, and trusted aliases across a gap](sparkplug-lost-what-a-stop-had-left.md): K820, M810, K824
 - [Statuses that nothing explained were taken for good](statuses-were-taken-for-good.md): K812, P804
+- [`good_statuses` did not reach an import, and hid OPC DA's 192](good-statuses-did-not-reach-an-import.md): N1040, N1041
 - [A value stood beside another line's status](a-value-stood-beside-another-lines-status.md): K810
 - [Four faults around the fixes of statuses and imports](four-faults-around-statuses-and-imports.md)
 - [An import saved half of a last cell, and merged tags that took no turns](an-import-guessed-at-a-cut-and-at-tags.md): K816, P805

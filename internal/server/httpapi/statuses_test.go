@@ -108,7 +108,10 @@ func TestAPostedValueWithAStatusThatNoRuleKnowsIsSetAside(t *testing.T) {
 		{"mended", "@,quality=Gültig n=7 1", 204, "n 7 Gültig; n 7 doubtful status"},
 		{"listed", "@,quality=1 n=1 1\n@,quality=0 n=2 2\n@,quality=192 n=3 3\n@,quality=Ungültig n=4 4", 400, "n 1 1; n 3 192; n 2 bad; n 4 doubtful status"},
 	}...)
-	queryText(t, admin, "ALTER TABLE readings SET (good_statuses = '*')")
+	queryText(t, admin, "ALTER TABLE readings SET (good_statuses = '192, Gültig')")
+	queryText(t, admin, "ALTER TABLE readings RESET (quality_codes)")
+	postSteps(t, cluster, statusStep{"classic", "@,quality=192 n=1 1\n@,quality=0 n=2 2", 204, "n 1 192; n 2 bad"})
+	queryText(t, admin, "ALTER TABLE readings SET (good_statuses = '*', quality_codes = 'da')")
 	postSteps(t, cluster, statusStep{"grades", "@,quality=B n=1 1\n@,quality=Bad n=2 2", 204, "n 1 B; n 2 bad"})
 }
 

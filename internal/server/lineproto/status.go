@@ -7,7 +7,6 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/quality"
-	"shoal/internal/values/version"
 )
 
 // maxJudged bounds the statuses whose meaning a Decoder remembers. A plant has only a few.
@@ -46,11 +45,7 @@ func isQuality(key []byte) bool {
 }
 
 func (d *Decoder) judge(text []byte) status {
-	rules := statusRules{d.table.QualityCodes, d.table.GoodStatuses}
-	if d.rules.Tables.ClusterVersion < version.V8 {
-		// No table can list its own yet.
-		rules.good = quality.AnyUnknown
-	}
+	rules := statusRules{d.table.QualityCodes, d.table.GoodStatuses.At(d.rules.Tables.ClusterVersion)}
 	judged, known := d.judged[statusKey{rules, string(text)}]
 	if !known {
 		if d.judged == nil || len(d.judged) == maxJudged {
@@ -66,7 +61,7 @@ func (d *Decoder) judge(text []byte) status {
 func (r statusRules) judge(text string) status {
 	judged := status{detail: &backend.Detail{Text: text, IsText: true, Status: true}}
 	switch {
-	case r.good.Has(text):
+	case r.good.Settles(text):
 		return judged
 	case r.codes.IsBad(text):
 		judged.meaning = bad

@@ -39,7 +39,7 @@ func (o Options) adoptSeries(ctx context.Context, target client.Target, store ob
 		a.diskPatience = 15 * time.Minute
 	}
 	if err := a.run(ctx, func(connection *pgx.Conn) error {
-		cluster, err := clusterVersion(ctx, connection)
+		cluster, err := client.ClusterVersion(ctx, connection)
 		a.format = segment.FormatFor(cluster)
 		return err
 	}); err != nil {

@@ -16,14 +16,8 @@ import (
 // a roll-up's frozen parts were made by them.
 
 func hasRevisedViews(ctx context.Context, connection *pgx.Conn) (bool, error) {
-	cluster, err := clusterVersion(ctx, connection)
+	cluster, err := client.ClusterVersion(ctx, connection)
 	return cluster >= version.V7, err
-}
-
-func clusterVersion(ctx context.Context, connection *pgx.Conn) (version.Cluster, error) {
-	var number int64
-	err := connection.QueryRow(ctx, "SELECT cluster_version FROM shoal.cluster").Scan(&number)
-	return version.Cluster(number), err
 }
 
 // viewHead matches CREATE VIEW up to its options, and the start of those if it has any.

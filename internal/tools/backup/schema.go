@@ -44,7 +44,7 @@ func (s *schemaMaker) try(ctx context.Context, connection *pgx.Conn) error {
 		if s.counters, err = readCounters(ctx, connection); err != nil {
 			return err
 		}
-		cluster, err := clusterVersion(ctx, connection)
+		cluster, err := client.ClusterVersion(ctx, connection)
 		if err != nil {
 			return err
 		}

@@ -27,6 +27,7 @@ import (
 	"shoal/internal/tools/naming"
 	"shoal/internal/values/quality"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // DefaultTable is where CSV goes unless the user names another table.
@@ -78,6 +79,7 @@ type Importer struct {
 	target      client.Target
 	Options     Options // These may change between files.
 	definitions []client.Definition
+	version     version.Cluster
 	columns     []pgconn.FieldDescription
 	// required has the names of the columns that take no null.
 	required []string
@@ -104,7 +106,9 @@ type Importer struct {
 func New(ctx context.Context, target client.Target, options Options) (*Importer, error) {
 	im := newImporter(target, options)
 	return im, target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
-		im.definitions, err = client.Definitions(ctx, connection)
+		if im.version, err = client.ClusterVersion(ctx, connection); err == nil {
+			im.definitions, err = client.Definitions(ctx, connection)
+		}
 		return err
 	})
 }

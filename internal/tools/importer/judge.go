@@ -6,10 +6,12 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/tools/client"
+	"shoal/internal/tools/vocabulary"
 	"shoal/internal/values/quality"
 )
 
-// A status is understood, or a flag declares it, or it is in doubt. One that is in doubt refuses the file unless all rows have it.
+// A status is understood, or a flag or its table declares it, or it is in doubt.
+// One that is in doubt refuses the file, unless all rows have it and the table takes any unknown one.
 
 // statusCell is what a row says in a column of statuses.
 type statusCell struct {
@@ -63,6 +65,8 @@ func (d *readingsDecoder) judge(c *statusColumn, cell string) (judged judgement,
 		return judged, nil
 	case isDeclared && c.speaks() && !isTruth:
 		return judgement{isBad: isBad}, d.agreeOnMeaning(heading, cell, true)
+	case d.good.Settles(cell) && c.speaks() && !isTruth:
+		return judged, d.agreeOnMeaning(heading, cell, true)
 	case isDeclared && isBad && c.isStray && !c.isSensor && !c.mayBeOther:
 		return judged, errStray(heading, cell)
 	}
@@ -76,6 +80,18 @@ func (d *readingsDecoder) judge(c *statusColumn, cell string) (judged judgement,
 		judged.classic = backend.ClassicBad
 	}
 	return judged, d.agreeOnMeaning(heading, cell, isTruth || judged.isBad || d.codes.Understands(cell))
+}
+
+// checkStatusesAreKnown fails if all rows had one status that is in doubt. It comes last, since other rows can show a likelier cause.
+func (d *readingsDecoder) checkStatusesAreKnown() error {
+	for _, c := range d.statuses {
+		heading := d.headings[c.column]
+		if unknown, isThere := d.facts.Load(unknownStatus(cmp.Or(vocabulary.Plain(heading), heading))); isThere && d.good != quality.AnyUnknown {
+			return ambiguous("the column %[1]q has the status %[2]q, and nothing says whether that is good or bad; list it with --good-statuses or --bad-statuses, "+
+				"or give --ignore %[1]q if it says nothing against a reading", heading, unknown.(answer).text)
+		}
+	}
+	return nil
 }
 
 // noteCodes takes a reading whose status depends on whose code it is.

@@ -59,17 +59,21 @@ func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error 
 
 // tablesOfLines returns as much of the cluster's catalog as decoding needs. A table's id is its position among the definitions.
 func (im *Importer) tablesOfLines() *catalog.Catalog {
-	tables := &catalog.Catalog{Tables: map[string]*catalog.Table{}}
+	tables := &catalog.Catalog{ClusterVersion: im.version, Tables: map[string]*catalog.Table{}}
 	for i, definition := range im.definitions {
 		table := &catalog.Table{ID: catalog.TableID(i), Name: definition.Name}
 		switch definition.Kind {
 		case client.SeriesTable:
-			table.Kind, table.QualityCodes = catalog.SeriesTable, cmp.Or(im.Options.QualityCodes, client.QualityCodes(im.definitions, table.Name))
+			table.Kind = catalog.SeriesTable
 		case client.TextTable:
 			table.Kind, table.Columns = catalog.SeriesTable, []catalog.Column{catalog.ValueColumn: {Type: types.Text}}
 			tables.Tables[strings.TrimPrefix(table.Name, catalog.TextPrefix)].Text = table.ID
 		case client.Setting, client.Retention, client.Sequence:
 			continue
+		}
+		if table.Kind == catalog.SeriesTable {
+			table.QualityCodes = cmp.Or(im.Options.QualityCodes, client.QualityCodes(im.definitions, table.Name))
+			table.GoodStatuses = client.GoodStatuses(im.definitions, table.Name)
 		}
 		tables.Tables[table.Name] = table
 	}

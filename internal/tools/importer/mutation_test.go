@@ -157,7 +157,8 @@ func TestStatusesThatDifferAreUnderstoodOrDeclaredOrRefused(t *testing.T) {
 	}
 	named := func(o *importer.Options) { o.Columns = map[string]string{"quality": "Validity"} }
 	expect(t, "", append(cases,
-		reading{file("1", "1"), "v=1; v=1", nil},
+		reading{file("1", "1"), refused, nil},
+		reading{file("1", "1"), "v=1; v=1", declared("1", "")},
 		reading{file("true", "false"), read, nil},
 		reading{file("0", "1083506688"), "v=1; v=1", nil},
 		reading{file("1.0", "0.0"), read, declared("1", "")},

@@ -26,6 +26,7 @@ type readingsDecoder struct {
 	times   timeReader
 	numbers numberReader
 	codes   quality.Codes
+	good    quality.GoodList
 	// ownTexts says which sensors have words and no number in the sample, and texts says so of all those with one name. With allText, every value is text.
 	ownTexts              map[client.Sensor]bool
 	texts                 map[string]bool
@@ -47,6 +48,7 @@ type cellKey struct {
 
 func (im *Importer) loadReadings(ctx context.Context, s *sheet, text io.Reader) (err error) {
 	d := readingsDecoder{allText: im.has(client.TextTable, s.Table), codes: cmp.Or(s.QualityCodes, client.QualityCodes(im.definitions, s.Table)), shared: new(sync.Map)}
+	d.good = client.GoodStatuses(im.definitions, s.Table).At(im.version)
 	d.textTable = map[bool]string{false: catalog.TextPrefix}[d.allText] + s.Table
 	d.hasTextTable = im.has(client.TextTable, d.textTable)
 	s.witness = im.witness()
@@ -68,7 +70,7 @@ func (im *Importer) loadReadings(ctx context.Context, s *sheet, text io.Reader) 
 		own.judged, own.codesOf, own.isText = map[statusCell]judgement{}, map[client.Sensor]backend.Classic{}, map[client.Sensor]bool{}
 		s.readRows(b, func(r *row) error { return own.takeRow(b, r) })
 	})
-	return cmp.Or(err, s.checkTitles(d.isReading))
+	return cmp.Or(err, s.checkTitles(d.isReading), d.checkStatusesAreKnown())
 }
 
 // learn finds how the sample writes times and numbers, and which sensors have words. It fails if many rows of a wide sheet

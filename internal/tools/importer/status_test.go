@@ -106,3 +106,33 @@ func TestABadStatusOfNoKnownSensorRefusesTheFile(t *testing.T) {
 		reading{"time,a,a Quality,b,b Quality\n1710324000,1,Good,2,Bad\n", "a=1", sensors("a")},
 	)...)
 }
+
+func TestAnImportGoesByItsTablesGoodStatuses(t *testing.T) {
+	t.Parallel()
+	csv := func(statuses ...string) string { return withStatuses("time,v,Quality", statuses...) }
+	const lines = "readings,plant=p,line=l,device=@,quality=Gültig v=1 1710324000000000000\nreadings,plant=p,line=l,device=@,quality=Ungültig v=1 1710324001000000000\n"
+	cluster := start(t)
+	admin := cluster.Connect(0)
+	for i, c := range []struct{ option, file, want string }{
+		{"RESET (good_statuses)", lines, "doubtful status; doubtful status"},
+		{"RESET (good_statuses)", csv("Ungültig", "Ungültig"), "refused"},
+		{"SET (good_statuses = 'Gültig, o''k')", lines, "saved; doubtful status"},
+		{"SET (good_statuses = 'Gültig, o''k')", csv("Gültig", "o'k", "Bad"), "saved; saved; bad"},
+		{"SET (good_statuses = 'Gültig')", csv("Ungültig", "Ungültig"), "refused"},
+		{"SET (good_statuses = '192')", csv("192", "0"), "refused"},
+		{"SET (good_statuses = '*')", lines, "saved; saved"},
+		{"SET (good_statuses = '*')", csv("B", "B"), "saved; saved"},
+	} {
+		run(t, admin, "ALTER TABLE readings "+c.option)
+		device := fmt.Sprint("d", i)
+		_, err := load(t, cluster, strings.ReplaceAll(c.file, "@", device), forDevice(device))
+		got := column(t, admin, `SELECT fate FROM (SELECT ts, 'saved' FROM readings WHERE device = $1
+			UNION ALL SELECT ts, reason FROM rejected_readings WHERE device = $1) r (ts, fate) ORDER BY ts`, device)
+		if err != nil {
+			got += "refused"
+		}
+		if got != c.want {
+			t.Errorf("%s, %q: got %q and %v, want %q", c.option, c.file, got, err, c.want)
+		}
+	}
+}

@@ -3,6 +3,8 @@ package quality
 import (
 	"slices"
 	"strings"
+
+	"shoal/internal/values/version"
 )
 
 // Declared lists the statuses whose meaning a user has stated.
@@ -37,8 +39,20 @@ type GoodList string
 // AnyUnknown stands for every status that the rule does not understand.
 const AnyUnknown GoodList = "*"
 
-// Has reports whether it names a status. A blank one is always good.
-func (l GoodList) Has(status string) bool {
+// At returns the list that holds in a cluster. Before version 8, no table can have its own.
+func (l GoodList) At(cluster version.Cluster) GoodList {
+	if cluster < version.V8 {
+		return AnyUnknown
+	}
+	return l
+}
+
+// Settles reports whether the list says all that there is to know of a status: that it is good, as a blank one always is.
+// OPC DA's good codes are left to the rule, since they also tell what their sensor's 0 means.
+func (l GoodList) Settles(status string) bool {
+	if IsClassicGood(status) {
+		return false
+	}
 	for listed := range strings.SplitSeq(string(l), ",") {
 		if areSame(strings.TrimSpace(status), strings.TrimSpace(listed)) && GoodList(listed) != AnyUnknown {
 			return true
