@@ -103,12 +103,12 @@ func TestNodeWithAnOldCatalog(t *testing.T) {
 	expectCode(t, err, "28000")
 
 	node.err = sqlstate.Errorf(sqlstate.Unavailable, "no majority")
-	for _, text := range []string{"TABLE readings", "TABLE fresh", "SELECT a FROM equipment"} {
+	for _, text := range []string{"TABLE readings", "TABLE fresh", "SELECT a FROM equipment", "TABLE pg_class"} {
 		_, err = s.Run(text)
 		expectCode(t, err, sqlstate.Unavailable)
 	}
 	expect(t, s, "SELECT count(*) FROM shoal.nodes", "1")
-	if result := s.Must("SELECT count(*) > 0 FROM pg_class"); result.String() != "t" || len(result.Notices) != 1 {
+	if result := s.Must("SELECT count(*) > 0 FROM pg_type"); result.String() != "t" || len(result.Notices) != 1 {
 		t.Errorf("got %v with notices %q", result, result.Notices)
 	}
 }

@@ -95,7 +95,7 @@ func (p *planner) planPrepare(node *pg.PrepareStmt) error {
 	}
 	// The tree's offsets are into this very text, which the plan outlives.
 	written, parameters := strings.Clone(p.source.Text), p.source.Parameters
-	p.needs = bind.NeedsCatalog
+	p.needs = bind.NeedsData
 	p.run = func(x *execution) (string, error) {
 		text, err := bind.Prepared(x.catalog, &parse.Statement{Text: written, Parameters: parameters, Path: p.path}, node, declared, x.evaluate)
 		if err != nil {

@@ -128,7 +128,7 @@ func (p *planner) planDeclare(node *pg.DeclareCursorStmt) error {
 		return sqlstate.NotSupported("a cursor FOR UPDATE or FOR SHARE")
 	}
 	name, columns, held := node.Portalname, p.columns, node.Options&holdOption != 0
-	p.columns, p.needs = nil, max(p.needs, bind.NeedsCatalog)
+	p.columns, p.needs = nil, max(p.needs, bind.WantsClock)
 	p.run = func(x *execution) (string, error) { return "DECLARE CURSOR", x.declare(name, columns, held, query) }
 	return nil
 }

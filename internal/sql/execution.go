@@ -253,7 +253,7 @@ func (x *execution) planAtSnapshot(p *Prepared) error {
 	if x.snapshot.Catalog == nil {
 		var failure error
 		x.snapshot, failure = x.session.snapshot(x.ctx, x.started)
-		if err == nil && p.statement.needs <= bind.NeedsCatalog && sqlstate.Is(failure, sqlstate.Unavailable) && x.takeOwnTime(p.statement) {
+		if err == nil && p.statement.needs <= bind.WantsClock && sqlstate.Is(failure, sqlstate.Unavailable) && x.takeOwnTime(p.statement) {
 			x.warn(sqlstate.Unavailable, "the cluster clock has no majority, so this node's catalog may be out of date")
 			return nil
 		}

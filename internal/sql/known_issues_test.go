@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/version"
@@ -53,14 +52,6 @@ func TestAnOldRollUpOfMonthsWithFrozenPartsAgreesWithItsAuthorsText(t *testing.T
 	}))
 	finalize(t, c)
 	expectToFail(t, s.Must("TABLE kept").String() != s.Must(months).String(), "its months start on the 1st")
-}
-
-func TestANodeThatIsCutOffShowsNoCatalogToAUserWhoMayHaveBeenDropped(t *testing.T) {
-	c := sqltest.New(t)
-	c.Session(t).Must("CREATE TABLE recipes (id int PRIMARY KEY)")
-	c.Engine = sql.NewEngine(sql.Config{Reader: cutOffReader{c}, Writer: c, Schema: c, Admin: c})
-	got, err := c.Session(t).Run("SELECT relname FROM pg_class WHERE relname = 'recipes'")
-	expectToFail(t, err == nil && got.String() == "recipes", "it answers from its own copy")
 }
 
 func TestDroppingASerialsDefaultKeepsItsSequence(t *testing.T) {

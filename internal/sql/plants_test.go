@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 	"shoal/internal/sql"
 	"shoal/internal/sql/audit"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/sql/system"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -292,13 +294,26 @@ func (cutOffReader) Snapshot(context.Context) (backend.Snapshot, error) {
 	return backend.Snapshot{}, sqlstate.Errorf(sqlstate.Unavailable, "the clock has no majority")
 }
 
+// The node cannot know whether the user has been dropped.
 func TestANodeThatIsCutOffShowsOnlyWhatARepairNeeds(t *testing.T) {
 	c := sqltest.New(t)
+	c.Session(t).Must("CREATE TABLE recipes (id serial PRIMARY KEY); CREATE VIEW formula AS SELECT 'secret' AS part")
 	c.Engine = sql.NewEngine(sql.Config{Reader: cutOffReader{c}, Writer: c, Schema: c, Admin: c})
 	s := c.Session(t)
-	s.Must("TABLE shoal.nodes; TABLE shoal.ranges; TABLE shoal.events; TABLE pg_type")
-	for _, view := range []string{"users", "tokens", "tag_maps", "refused_lines", "audit_log"} {
-		expectFailure(t, s, "TABLE shoal."+view, sqlstate.Unavailable)
+	s.Must("TABLE shoal.nodes; TABLE shoal.ranges; TABLE shoal.weak_segments")
+	s.Must("SELECT typname, nspname, version(), current_user, current_schema() FROM pg_type JOIN pg_namespace n ON n.oid = typnamespace; SHOW timezone")
+	for view := range system.Columns() {
+		if !slices.Contains([]string{"nodes", "ranges", "weak_segments"}, view) {
+			expectFailure(t, s, "TABLE shoal."+view, sqlstate.Unavailable)
+		}
+	}
+	for _, text := range []string{
+		"TABLE pg_class", "TABLE pg_attribute", "TABLE pg_roles", "TABLE pg_settings", "TABLE pg_views", "TABLE information_schema.columns", "TABLE pg_stat_activity",
+		"TABLE formula", "EXPLAIN TABLE formula", "EXPLAIN TABLE recipes", "DECLARE c CURSOR WITH HOLD FOR TABLE formula", "PREPARE p AS TABLE recipes", "COPY (TABLE formula) TO STDOUT",
+		"SELECT 'recipes'::regclass", "SELECT '{recipes}'::regclass[]", "SELECT pg_get_viewdef('formula')", "SELECT to_regclass('recipes')", "SELECT has_table_privilege('admin', 'recipes', 'SELECT')",
+		"SHOW ALL", "SHOW shoal.archive", "SELECT current_setting('shoal.archive')", "SELECT pg_terminate_backend(1)",
+	} {
+		expectFailure(t, s, text, sqlstate.Unavailable)
 	}
 }
 

@@ -113,7 +113,7 @@ func (t *transaction) checkModes(old, next *settings.Values) error {
 func (p *planner) planShow(node *pg.VariableShowStmt) {
 	name := strings.ToLower(node.Name)
 	if name == "all" || strings.HasPrefix(name, settings.ClusterPrefix) {
-		p.needs = bind.NeedsCatalog
+		p.needs = bind.NeedsData
 	}
 	if name == "all" {
 		p.columns = []Column{{Name: "name", Type: types.Text}, {Name: "setting", Type: types.Text}, {Name: "description", Type: types.Text}}

@@ -97,8 +97,9 @@ type hotDevice struct {
 
 func seconds(t time.Time) float64 { return float64(t.UnixMilli()) / 1000 }
 
-// Overview returns the cluster's state, and its heat and events from since on.
-func (c *Console) Overview(ctx context.Context, caller auth.Identity, since time.Time) *Overview {
+// Overview returns the cluster's state, and its heat and events from since on. A caller whom
+// no current catalog has confirmed gets neither events nor the names of devices.
+func (c *Console) Overview(ctx context.Context, caller auth.Identity, confirmed bool, since time.Time) *Overview {
 	// A node that has not heard from the clock's keepers has only its own time.
 	now := time.UnixMicro(cmp.Or(c.Schema.Now(), time.Now().UnixMicro()))
 	o := &Overview{Now: seconds(now), HeatStep: backend.HeatStep.Seconds(), positions: map[keys.Span]int{}}
@@ -114,7 +115,7 @@ func (c *Console) Overview(ctx context.Context, caller auth.Identity, since time
 	}
 	activity, answered := c.Observer.Activity(ctx, since)
 	for _, device := range activity.Devices {
-		if plant, _, _ := device.Device.Names(); caller.Plants.Allows(plant) {
+		if plant, _, _ := device.Device.Names(); confirmed && caller.Plants.Allows(plant) {
 			o.Devices = append(o.Devices, hotDevice{pathOf(device.Device), device.Device.String(), device.CPUMillisPerSecond})
 		}
 	}
@@ -141,11 +142,11 @@ func (c *Console) Overview(ctx context.Context, caller auth.Identity, since time
 	}
 
 	for _, e := range events {
-		if !e.At.Before(since) {
+		if confirmed && !e.At.Before(since) {
 			o.Events = append(o.Events, event{seconds(e.At), e.Kind, e.Range, e.Node, o.position(e.Span), e.Reason})
 		}
 	}
-	o.RangesKnown, o.EventsKnown = rangesErr == nil, eventsErr == nil
+	o.RangesKnown, o.EventsKnown = rangesErr == nil, confirmed && eventsErr == nil
 	if err := errors.Join(nodesErr, rangesErr, eventsErr); err != nil {
 		o.Problem = err.Error()
 	}

@@ -16,7 +16,7 @@ func (a *api) serveOverview(w http.ResponseWriter, r *http.Request, from caller)
 		writeError(w, http.StatusBadRequest, "since must be a time in whole Unix seconds")
 		return
 	}
-	writeJSON(w, http.StatusOK, a.Console.Overview(r.Context(), from.Identity, time.Unix(since, 0)))
+	writeJSON(w, http.StatusOK, a.Console.Overview(r.Context(), from.Identity, from.current, time.Unix(since, 0)))
 }
 
 func (a *api) serveTicket(w http.ResponseWriter, _ *http.Request, from caller) {

@@ -81,9 +81,19 @@ type Needs uint8
 // The needs. Each includes those before it.
 const (
 	NeedsNothing Needs = iota
-	NeedsCatalog
+	// WantsClock takes a snapshot if it can, and otherwise goes by the node's own catalog, of which it shows nothing.
+	WantsClock
+	// NeedsData is for whatever shows or changes what users have made. It takes a snapshot, whose catalog has every revocation.
 	NeedsData
 )
+
+// needsOfShowing returns the needs of what may show the catalog, unless it is known to show nothing of it.
+func needsOfShowing(nothing bool) Needs {
+	if nothing {
+		return WantsClock
+	}
+	return NeedsData
+}
 
 // Bind binds a tree that is, or is part of, the given statement. Of the declared
 // parameter types, those that are types.Unknown are inferred. The varied literals are

@@ -129,7 +129,7 @@ func (b *binder) intern(f *builtin.Function) *builtin.Function {
 		b.checkStorableNow(nowhere, arg)
 	}
 	if f.NeedsSession {
-		b.require(catalog.AnyRole, NeedsCatalog)
+		b.require(catalog.AnyRole, needsOfShowing(f.OnlyOwnSession))
 		b.statement.ShowsDefinitions = b.statement.ShowsDefinitions || f.Volatility == builtin.Stable
 	}
 	if f.Volatility != builtin.Immutable && (f.Result.Category() == types.DateTimeCategory || f.Result == types.Interval) {

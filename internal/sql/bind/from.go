@@ -111,18 +111,15 @@ func (b *binder) namedRelation(node *pg.RangeVar, s *scope) relation {
 		if !view.NamesNoPlant {
 			b.require(catalog.EveryPlant, NeedsNothing)
 		}
-		if view.ShowsCatalog {
-			b.require(view.Role, NeedsCatalog)
-		}
-		if view.NeedsClock {
+		if !view.ServesRepair {
 			b.require(view.Role, NeedsData)
 		}
 		return b.virtual(system.Schema, name, view.Columns)
 	}
-	b.require(catalog.AnyRole, NeedsCatalog)
 	if table := pgcatalog.Lookup(schema, name); table != nil {
-		return b.virtual(table.Schema, table.Name, table.Columns)
+		return b.systemTable(table)
 	}
+	b.require(catalog.AnyRole, NeedsData)
 	var r relation
 	switch table, view := b.catalog.Tables[name], b.catalog.Views[name]; {
 	case schema != pgcatalog.PublicSchema || table == nil && view == nil:
@@ -169,6 +166,11 @@ func visibleColumns(definitions []catalog.Column, columns []plan.Column) (visibl
 		}
 	}
 	return visible
+}
+
+func (b *binder) systemTable(table *pgcatalog.Table) relation {
+	b.require(catalog.AnyRole, needsOfShowing(table.IsFixed))
+	return b.virtual(table.Schema, table.Name, table.Columns)
 }
 
 func (b *binder) virtual(schema, name string, definitions []catalog.Column) relation {
@@ -224,8 +226,7 @@ func (b *binder) functionInFrom(node *pg.RangeFunction, s *scope) (r relation, n
 	}
 	if table := pgcatalog.Lookup("", name); table != nil && call != nil && len(call.Args) == 0 && !node.Ordinality {
 		// PostgreSQL has a function of the same name behind some system views.
-		b.require(catalog.AnyRole, NeedsCatalog)
-		return b.virtual(table.Schema, table.Name, table.Columns), name
+		return b.systemTable(table), name
 	}
 	var scans []*plan.FunctionScan
 	var scalar plan.Expr

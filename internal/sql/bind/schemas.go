@@ -68,7 +68,7 @@ func (b *binder) searched() []string {
 	}
 	if b.source.Path != (pgcatalog.SearchPath{}) {
 		// A table may hide a view of the cluster.
-		b.require(catalog.AnyRole, NeedsCatalog)
+		b.require(catalog.AnyRole, WantsClock)
 	}
 	return b.source.Path.Searched()
 }

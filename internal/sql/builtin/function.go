@@ -63,6 +63,8 @@ type Function struct {
 	Volatility Volatility
 	// NeedsSession functions use Env.Session, so they cannot run at replicas.
 	NeedsSession bool
+	// OnlyOwnSession marks those of them that neither show nor change anything of the catalog or of other sessions.
+	OnlyOwnSession bool
 	// Comparison is not 0 for an operator that is just types.Compare of its operands.
 	Comparison Comparison
 	// Identity marks a cast that returns its argument unchanged.

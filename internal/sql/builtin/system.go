@@ -29,13 +29,19 @@ func (d *definition) needingSession(volatility Volatility) *definition {
 	return d
 }
 
+// ofOwnSession is needingSession for a function that has to do with nothing but the caller's session.
+func (d *definition) ofOwnSession(volatility Volatility) *definition {
+	d.OnlyOwnSession = true
+	return d.needingSession(volatility)
+}
+
 // constant defines a function that always has one result, unless it is given NULL.
 func constant(declaration string, result types.Value) *definition {
 	return rowwise(declaration, func(*Env, []types.Value) (types.Value, error) { return result, nil })
 }
 
 func sessionFunctions() []*definition {
-	user := env0("current_user() name", func(env *Env) string { return env.Session.User() }).needingSession(Stable)
+	user := env0("current_user() name", func(env *Env) string { return env.Session.User() }).ofOwnSession(Stable)
 	database := constant("current_database() name", types.NewText(pgcatalog.Database))
 	return []*definition{
 		user, user.alias("session_user"), user.alias("current_role"), user.alias("user"), database, database.alias("current_catalog"),
@@ -44,17 +50,17 @@ func sessionFunctions() []*definition {
 				return types.NewText(listed[0])
 			}
 			return types.Null()
-		}).needingSession(Stable),
+		}).ofOwnSession(Stable),
 		env1("current_schemas(bool) _name", func(env *Env, withImplicit bool) (types.Value, error) {
 			if withImplicit {
 				return types.NewTextArray(env.Session.SearchPath().Searched()), nil
 			}
 			return types.NewTextArray(env.Session.SearchPath().Listed()), nil
-		}).needingSession(Stable),
+		}).ofOwnSession(Stable),
 		env0("version() text", func(env *Env) string {
 			version, _ := env.Session.Setting("server_version")
 			return fmt.Sprintf("PostgreSQL %s, served by Shoal on %s-%s", version, runtime.GOARCH, runtime.GOOS)
-		}).needingSession(Stable),
+		}).ofOwnSession(Stable),
 		env2("current_setting(text, bool=f) text", func(env *Env, name string, missingOK bool) (types.Value, error) {
 			value, ok := env.Session.Setting(asciiLetters.lower(name))
 			if !ok && !missingOK {
@@ -66,8 +72,8 @@ func sessionFunctions() []*definition {
 			err := env.Session.SetSetting(asciiLetters.lower(name), value, local)
 			value, _ = env.Session.Setting(asciiLetters.lower(name))
 			return value, err
-		}).needingSession(Volatile),
-		env0("pg_backend_pid() int4", func(env *Env) int64 { return int64(int32(env.Session.ProcessID())) }).needingSession(Stable),
+		}).ofOwnSession(Volatile),
+		env0("pg_backend_pid() int4", func(env *Env) int64 { return int64(int32(env.Session.ProcessID())) }).ofOwnSession(Stable),
 		env1("pg_cancel_backend(int4) bool", func(env *Env, pid int64) (bool, error) {
 			return env.Session.(Signaler).Signal(uint32(pid), false)
 		}).needingSession(Volatile),
@@ -77,11 +83,11 @@ func sessionFunctions() []*definition {
 		tryEnv0("pg_stat_statements_reset() void", func(env *Env) (string, error) {
 			return "", env.Session.(Statistics).ResetStatistics()
 		}).needingSession(Volatile),
-		env0("clock_timestamp() timestamptz", func(env *Env) int64 { return env.Session.Clock() }).needingSession(Volatile),
+		env0("clock_timestamp() timestamptz", func(env *Env) int64 { return env.Session.Clock() }).ofOwnSession(Volatile),
 		env1("pg_sleep(float8) void", func(env *Env, seconds float64) (string, error) {
 			const longest = 1e9
 			return "", env.Session.Sleep(time.Duration(max(min(seconds, longest), 0) * float64(time.Second)))
-		}).needingSession(Volatile),
+		}).ofOwnSession(Volatile),
 		constant("pg_is_in_recovery() bool", types.NewBool(false)),
 		constant("pg_my_temp_schema() oid", types.NewInt(0)),
 		constant("pg_client_encoding() name", types.NewText("UTF8")),

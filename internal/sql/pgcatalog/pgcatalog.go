@@ -45,6 +45,8 @@ type Session interface {
 type Table struct {
 	Schema, Name string
 	Columns      []catalog.Column
+	// IsFixed is set if every cluster has the same rows.
+	IsFixed bool
 
 	// defaults holds each column's value in the rows that do not set it.
 	defaults []types.Value
@@ -57,12 +59,19 @@ type row map[string]any
 
 type rowSource func(o *Objects, session Session, add func(row))
 
+// fixedTables have rows that come from the program alone. Drivers read some of them when they connect.
+var fixedTables = []string{"pg_namespace", "pg_type", "pg_am", "pg_opclass", "pg_collation", "pg_database", "schemata"}
+
 // systemTables is assigned in init, because pg_class lists it.
 var systemTables func() []*Table
 
 func init() {
 	systemTables = sync.OnceValue(func() []*Table {
-		return slices.Concat(relationTables(), clusterTables(), emptyTables(), informationTables())
+		all := slices.Concat(relationTables(), clusterTables(), emptyTables(), informationTables())
+		for _, table := range all {
+			table.IsFixed = table.rows == nil || slices.Contains(fixedTables, table.Name)
+		}
+		return all
 	})
 }
 

@@ -25,7 +25,7 @@ type account struct {
 }
 
 func accounts[Stored any](all func(*catalog.Catalog) map[string]Stored, describe func(Stored) account) *View {
-	view := newView(catalog.AdminRole, func(s Session) (list []account, _ error) {
+	return newView(catalog.AdminRole, func(s Session) (list []account, _ error) {
 		byName := all(s.Catalog())
 		for _, name := range slices.Sorted(maps.Keys(byName)) {
 			list = append(list, describe(byName[name]))
@@ -41,8 +41,6 @@ func accounts[Stored any](all func(*catalog.Catalog) map[string]Stored, describe
 			return types.NewArray(plan.Map(a.plants, types.NewText))
 		}},
 	)
-	view.ShowsCatalog = true
-	return view
 }
 
 func users() *View {

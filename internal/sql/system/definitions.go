@@ -28,7 +28,7 @@ type definition struct {
 }
 
 func definitions() *View {
-	view := newView(catalog.AnyRole, func(s Session) ([]definition, error) {
+	return newView(catalog.AnyRole, func(s Session) ([]definition, error) {
 		if err := s.CheckBackupCommand(); err != nil {
 			return nil, err
 		}
@@ -46,8 +46,6 @@ func definitions() *View {
 		text("name", func(d definition) string { return d.name }),
 		optional("statement", func(d definition) string { return d.statement }),
 	)
-	view.ShowsCatalog = true
-	return view
 }
 
 // checkWhole fails if a snapshot with some catalog may have only a part of a commit or, unless the reader allows for that, of a restore.

@@ -72,7 +72,7 @@ func listAudited(s Session) ([]event, error) {
 }
 
 func auditLog() *View {
-	view := newView(catalog.AdminRole, listAudited, eventTime(),
+	return newView(catalog.AdminRole, listAudited, eventTime(),
 		id("node_id", func(e event) topology.NodeID { return e.Node }),
 		optional("user_name", func(e event) string { return e.User }),
 		optional("client", func(e event) string { return e.Client }),
@@ -80,6 +80,4 @@ func auditLog() *View {
 		optional("statement", func(e event) string { return e.Text }),
 		optional("error", func(e event) string { return e.Reason }),
 	)
-	view.ShowsCatalog = true
-	return view
 }

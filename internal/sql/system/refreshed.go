@@ -34,7 +34,7 @@ func refreshedViews() *View {
 			return get(r)
 		}}
 	}
-	view := newView(catalog.ReadRole, func(s Session) (list []refreshedRow, _ error) {
+	return newView(catalog.ReadRole, func(s Session) (list []refreshedRow, _ error) {
 		var outage error
 		for _, view := range s.Catalog().RefreshedViews() {
 			var state catalog.RefreshState
@@ -61,6 +61,4 @@ func refreshedViews() *View {
 		id("node_id", func(r refreshedRow) topology.NodeID { return r.Node }),
 		optional("error", refreshedRow.trouble),
 	)
-	view.ShowsCatalog = true
-	return view
 }

@@ -60,7 +60,7 @@ func cutoff[Record any](name string, get func(Record) int64) field[Record] {
 }
 
 func retentions() *View {
-	view := newView(catalog.ReadRole, listRetentions,
+	return newView(catalog.ReadRole, listRetentions,
 		text("table_name", func(r tableRetention) string { return r.table }),
 		text("retention", func(r tableRetention) string { return settings.FormatRetention(r.Period) }),
 		cutoff("hidden_before", func(r tableRetention) int64 { return r.Cutoff(r.now) }),
@@ -72,8 +72,6 @@ func retentions() *View {
 			return r.UndoUntil
 		}),
 	)
-	view.ShowsCatalog = true
-	return view
 }
 
 func listRetentions(s Session) (list []tableRetention, _ error) {
@@ -94,7 +92,7 @@ type tableCorrection struct {
 }
 
 func corrections() *View {
-	view := newView(catalog.ReadRole, func(s Session) (list []tableCorrection, _ error) {
+	return newView(catalog.ReadRole, func(s Session) (list []tableCorrection, _ error) {
 		last, err := s.LastCorrections()
 		for _, table := range tablesInOrder(s.Catalog()) {
 			if table.Kind == catalog.SeriesTable {
@@ -106,8 +104,6 @@ func corrections() *View {
 		text("table_name", func(c tableCorrection) string { return c.table }),
 		count("version", func(c tableCorrection) int64 { return c.version }),
 	)
-	view.ShowsCatalog = true
-	return view
 }
 
 func claimArchive(s Session, _ []types.Value) (types.Value, error) {

@@ -23,7 +23,7 @@ type rollupRow struct {
 }
 
 func rollups() *View {
-	view := newView(catalog.ReadRole, func(s Session) (list []rollupRow, _ error) {
+	return newView(catalog.ReadRole, func(s Session) (list []rollupRow, _ error) {
 		c := s.Catalog()
 		for _, frozen := range c.FrozenTables(0) {
 			list = append(list, rollupRow{c.Freeze(frozen.ID, frozen.Source), frozen.RollupName(), c.TableByID(frozen.Source).Name, c.Retention(frozen.ID)})
@@ -35,8 +35,6 @@ func rollups() *View {
 		text("retention", func(r rollupRow) string { return settings.FormatRetention(r.retention.Period) }),
 		cutoff("frozen_before", func(r rollupRow) int64 { return r.Before }),
 	)
-	view.ShowsCatalog = true
-	return view
 }
 
 // FindRollup returns the frozen table of the roll-up with a name that is written as in SQL.

@@ -19,7 +19,7 @@ type sequenceState struct {
 }
 
 func sequences() *View {
-	view := newView(catalog.ReadRole, listSequences,
+	return newView(catalog.ReadRole, listSequences,
 		text("name", func(s sequenceState) string { return s.column.Sequence.Name }),
 		text("table_name", func(s sequenceState) string { return s.table }),
 		text("column_name", func(s sequenceState) string { return s.column.Name }),
@@ -27,8 +27,6 @@ func sequences() *View {
 		field[sequenceState]{"is_called", types.Bool, func(s sequenceState) types.Value { return types.NewBool(s.used) }},
 		count("times_set_back", func(s sequenceState) int64 { return s.setBacks }),
 	)
-	view.ShowsCatalog = true
-	return view
 }
 
 func listSequences(s Session) (list []sequenceState, _ error) {

@@ -49,7 +49,7 @@ func mapTags(s Session, args []types.Value) (types.Value, error) {
 
 func tagMaps() *View {
 	type token = *catalog.Token
-	view := newView(catalog.AdminRole, func(s Session) (list []token, _ error) {
+	return newView(catalog.AdminRole, func(s Session) (list []token, _ error) {
 		all := s.Catalog().Tokens
 		for _, name := range slices.Sorted(maps.Keys(all)) {
 			if all[name].Tags != nil {
@@ -64,6 +64,4 @@ func tagMaps() *View {
 		text("device", func(t token) string { return string(t.Tags.Names[catalog.DeviceColumn]) }),
 		text("table_name", func(t token) string { return t.Tags.Table }),
 	)
-	view.ShowsCatalog = true
-	return view
 }

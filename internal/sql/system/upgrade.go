@@ -12,10 +12,8 @@ import (
 
 // cluster is a view of one row.
 func cluster() *View {
-	view := newView(catalog.ReadRole, func(s Session) ([]Session, error) { return []Session{s}, nil },
+	return newView(catalog.ReadRole, func(s Session) ([]Session, error) { return []Session{s}, nil },
 		count("cluster_version", func(s Session) int64 { return int64(s.Catalog().ClusterVersion) }), text("cluster_id", func(s Session) string { return s.Backup().Cluster }))
-	view.ShowsCatalog = true
-	return view
 }
 
 // upgradeStep is work that finalizing does on the way to a version.

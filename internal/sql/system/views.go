@@ -92,11 +92,10 @@ type View struct {
 	Role catalog.Role
 	// NamesNoPlant is set if one who is limited to some plants may read it too.
 	NamesNoPlant bool
-	// ShowsCatalog is set if the rows come from the catalog.
-	ShowsCatalog bool
-	// NeedsClock is set if no repair needs the view, and it is not for someone whom a node that is cut off still takes for an admin.
-	NeedsClock bool
-	Rows       func(Session) ([][]types.Value, error)
+	// ServesRepair is set if an operator needs it while the clock has no majority. Any other view is then
+	// refused, since a node that is cut off cannot know whose credentials have been revoked.
+	ServesRepair bool
+	Rows         func(Session) ([][]types.Value, error)
 }
 
 // LookupView returns the view with the given name, or nil.
@@ -122,8 +121,8 @@ var views = sync.OnceValue(func() map[string]*View {
 	for _, name := range []string{ActivityView, "sequences", "cluster", "nodes", "definitions", "retention", "rollups", StatementsView, "slow_statements"} {
 		all[name].NamesNoPlant = true
 	}
-	for _, name := range []string{"users", "tokens", "tag_maps", "refused_lines"} {
-		all[name].NeedsClock = true
+	for _, name := range []string{"nodes", "ranges", "weak_segments"} {
+		all[name].ServesRepair = true
 	}
 	return all
 })

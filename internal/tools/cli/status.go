@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"shoal/internal/tools/client"
+	"shoal/internal/values/sqlstate"
 )
 
 const (
@@ -39,13 +40,14 @@ const (
 			CASE WHEN saved_until < now() - interval '10 s' THEN 'is behind, or has stopped' END AS problem FROM shoal.followed_backups ORDER BY place`
 	archiveQuery = `SELECT place, problem FROM shoal.archives WHERE problem IS NOT NULL`
 	// Zones of one region are under 5 ms apart.
-	warningsQuery = `SELECT format('nodes are up to %s ms apart, and every statement waits for such round trips; keep a cluster in one region',
+	layoutWarningsQuery = `SELECT format('nodes are up to %s ms apart, and every statement waits for such round trips; keep a cluster in one region',
 				round(max(farthest_peer_ms))) AS warning
 			FROM shoal.nodes WHERE state = 'live' HAVING max(farthest_peer_ms) > 10
 		UNION ALL SELECT format('the zone %s holds %s of the clock''s %s keepers, so its loss stops the whole cluster; %s', zone, count(*), total,
 				CASE WHEN zones < 3 THEN 'use three zones' ELSE 'they spread again by themselves once three zones are up' END)
 			FROM shoal.nodes, (SELECT count(*) FILTER (WHERE keeper) AS total, count(DISTINCT zone) AS zones FROM shoal.nodes WHERE state <> 'removed') counts
-			WHERE keeper AND zones > 1 GROUP BY zone, total, zones HAVING 2 * count(*) > total
+			WHERE keeper AND zones > 1 GROUP BY zone, total, zones HAVING 2 * count(*) > total`
+	warningsQuery = layoutWarningsQuery + `
 		UNION ALL SELECT format('the view %s is not being refreshed: %s', name, error) FROM shoal.refreshed_views WHERE error IS NOT NULL
 		UNION ALL SELECT format('%s stay under %s only because another copy of this cluster may need them; if there is none, run SELECT shoal.claim_archive()',
 				pg_size_pretty(unclaimed_bytes), place)
@@ -55,9 +57,17 @@ const (
 // section is a table of the status, with its key in JSON.
 type section struct{ key, title, query string }
 
-// mayLack reports whether the status goes on without the section. A node of the release before lacks these, and the first needs a majority.
-func (s section) mayLack(err error) bool {
-	return (s.query == followedQuery || s.query == archiveQuery) && client.Code(err) != ""
+// show runs the section's query with the given function. It reports false if the status goes on without the section:
+// a node of the release before lacks some, and those need a majority, as do the warnings that are not about nodes.
+func (s section) show(run func(query string) error) (known bool, _ error) {
+	switch err := run(s.query); {
+	case (s.query == followedQuery || s.query == archiveQuery) && client.Code(err) != "":
+		return false, nil
+	case s.query == warningsQuery && client.Code(err) == sqlstate.Unavailable:
+		return true, run(layoutWarningsQuery)
+	default:
+		return true, err
+	}
 }
 
 var statusSections = []section{
@@ -83,10 +93,13 @@ func newStatusCommand() *cobra.Command {
 				return printJSON(command.Context(), command.OutOrStdout(), connection)
 			}
 			for _, s := range statusSections {
-				if err := printSection(command.Context(), command.OutOrStdout(), connection, s.title, s.query); s.mayLack(err) {
-					fmt.Fprintf(command.OutOrStdout(), "%s: not known\n", s.title)
-				} else if err != nil {
+				known, err := s.show(func(query string) error {
+					return printSection(command.Context(), command.OutOrStdout(), connection, s.title, query)
+				})
+				if err != nil {
 					return err
+				} else if !known {
+					fmt.Fprintf(command.OutOrStdout(), "%s: not known\n", s.title)
 				}
 			}
 			return nil
@@ -98,18 +111,21 @@ func newStatusCommand() *cobra.Command {
 // printJSON spells a heading such as "cpu ms/s" as cpu_ms_per_s.
 func printJSON(ctx context.Context, out io.Writer, connection *pgx.Conn) error {
 	spelling, status := strings.NewReplacer(" ", "_", "/", "_per_", "MiB", "mib"), map[string][]map[string]any{}
+	toMap := func(row pgx.CollectableRow) (map[string]any, error) {
+		values, err := row.Values()
+		named := map[string]any{}
+		for i, value := range values {
+			named[spelling.Replace(row.FieldDescriptions()[i].Name)] = value
+		}
+		return named, err
+	}
 	for _, s := range statusSections {
-		rows, _ := connection.Query(ctx, s.query) // CollectRows returns its error.
-		var err error
-		status[s.key], err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (map[string]any, error) {
-			values, err := row.Values()
-			named := map[string]any{}
-			for i, value := range values {
-				named[spelling.Replace(row.FieldDescriptions()[i].Name)] = value
-			}
-			return named, err
+		_, err := s.show(func(query string) (err error) {
+			rows, _ := connection.Query(ctx, query) // CollectRows returns its error.
+			status[s.key], err = pgx.CollectRows(rows, toMap)
+			return err
 		})
-		if err != nil && !s.mayLack(err) {
+		if err != nil {
 			return err
 		}
 	}
