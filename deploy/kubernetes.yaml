@@ -70,6 +70,8 @@ spec:
           image: shoal
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            # A later pod on the volumes of a drained one joins as a new node. As a variable, this does not stop release 0.6.0.
+            - {name: SHOAL_POD, valueFrom: {fieldRef: {fieldPath: metadata.uid}}}
             - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
             - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
           args:

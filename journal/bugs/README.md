@@ -48,6 +48,11 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [What an operator was not told, and a stranger was](what-an-operator-was-not-told.md)
 - [A limited user held any advisory lock, and an UPDATE left no trace](a-limited-user-held-any-advisory-lock.md)
 
+## Holes and the console
+
+- [A dropped user read the catalog of a node that was cut off](a-dropped-user-read-a-cut-off-nodes-catalog.md): K831
+- [A drained machine's key stayed a member's](a-drained-machines-key-stayed-a-members.md): K833
+
 ## Replication and recovery
 
 - [Demotion cost what it was meant to save](demotion-cost-what-it-was-meant-to-save.md)

@@ -59,7 +59,7 @@ func (b *Balancer) drain(ctx context.Context, id topology.NodeID) error {
 				relieved, err = b.Relieved(ctx, id)
 			}
 			if err == nil && relieved {
-				return b.Meta.SetNodeState(ctx, id, meta.Removed)
+				return b.remove(ctx, id)
 			}
 		} else {
 			err = b.checkDrain(ctx, id, ranges)
@@ -72,6 +72,20 @@ func (b *Balancer) drain(ctx context.Context, id topology.NodeID) error {
 	}
 	return context.Cause(ctx)
 }
+
+// remove ends a drain, and says so if that leaves the node's key a member's.
+func (b *Balancer) remove(ctx context.Context, id topology.NodeID) error {
+	if err := b.Meta.SetNodeState(ctx, id, meta.Removed); err != nil {
+		return err
+	}
+	if sharers := b.Meta.View().KeySharers(id); len(sharers) > 0 {
+		b.Meta.Record(backend.Event{Kind: eventKeyKept, Node: id, Reason: fmt.Sprintf(
+			"a key of node %d is not revoked while %d other nodes, such as node %d, may use it; give them folders from shoal certify", id, len(sharers), sharers[0])})
+	}
+	return nil
+}
+
+const eventKeyKept = "key_kept"
 
 // checkCurrent fails unless a leader and most voters vouch for each range's members. Otherwise they may be those of a replica,
 // or a paused leader, that has missed a move. What is left of one that has missed a split has the id, and so the leader, of another range.

@@ -91,7 +91,7 @@ func (c *Client) admit(ctx context.Context, node Node) (welcome, error) {
 	if len(c.View().Nodes) == 0 {
 		return welcome{}, errUnavailable
 	}
-	joined, place := c.enterParty(node)
+	joined, place := c.enterParty(node.AsOf(c.Catalog().ClusterVersion))
 	defer c.stopJoining(node.Folder)
 	if place == 0 {
 		c.register(ctx, joined)

@@ -19,13 +19,13 @@ func (c *Client) Found(ctx context.Context, self Node, first catalog.Catalog) er
 	if err != nil {
 		return err
 	}
-	_, err = c.run(ctx, command{Register: []Node{self}, Catalog: encoded})
+	_, err = c.run(ctx, command{Register: []Node{self.AsOf(first.ClusterVersion)}, Catalog: encoded})
 	return err
 }
 
-// Register records a node's new addresses, failure domains or program.
+// Register records a node's new addresses, failure domains, program or key.
 func (c *Client) Register(ctx context.Context, self Node) error {
-	_, err := c.run(ctx, command{Register: []Node{self}})
+	_, err := c.run(ctx, command{Register: []Node{self.AsOf(c.Catalog().ClusterVersion)}})
 	return err
 }
 

@@ -238,6 +238,7 @@ func (v *View) register(node Node) {
 	node.ID = topology.NodeID(len(v.Nodes) + 1)
 	if known, found := v.ownerOf(node.Folder); found {
 		node.ID, node.State, node.Repeated = known.ID, known.State, true
+		node.Keys = withKeys(known.Keys, node.Keys)
 	}
 	if node.State == Removed {
 		return

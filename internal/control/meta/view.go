@@ -15,6 +15,7 @@ import (
 	"sort"
 
 	"shoal/internal/clock"
+	"shoal/internal/network/pki"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
@@ -42,6 +43,8 @@ type Node struct {
 	Repeated bool
 	// Revision is that of the View in which the node last changed.
 	Revision uint64
+	// Keys are the last few that the node has proved its membership with, the newest last. They need cluster version 8.
+	Keys []pki.Fingerprint `cbor:",omitzero"`
 }
 
 // View is the part of the meta range that every node holds.

@@ -18,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,8 +37,8 @@ var ErrExists = errors.New("the folder already holds a cluster's keys")
 
 // Init makes a new cluster's keys and first credentials in dir. The certificate is
 // valid for loopback and for hosts, which are the names and addresses by which
-// clients reach the nodes. Certificates that are already in dir are kept. The part that
-// nodes need is copied to the folder NodeFolder inside it.
+// clients reach the nodes. Certificates that are already in dir are kept. The folders
+// for the machines are made inside it.
 func Init(dir string, hosts []string) (*Keys, error) {
 	if exists(filepath.Join(dir, adminFile)) {
 		return nil, fmt.Errorf("%s: %w; use them, or name an empty folder", dir, ErrExists)
@@ -48,12 +49,13 @@ func Init(dir string, hosts []string) (*Keys, error) {
 	if err := durable.MakeDirs(vfs.Default, dir); err != nil {
 		return nil, err
 	}
-	if !exists(filepath.Join(dir, AuthorityFile)) {
-		if err := makeCertificates(dir, hosts); err != nil {
-			return nil, err
-		}
+	var err error
+	if exists(filepath.Join(dir, AuthorityFile)) {
+		err = copyFiles(dir, filepath.Join(dir, NodeFolder), nodeFiles...)
+	} else if err = makeCertificates(dir, hosts); err == nil {
+		err = makeNodeFolders(dir, hosts)
 	}
-	if err := errors.Join(markOriginal(dir), copyFiles(dir, filepath.Join(dir, NodeFolder), nodeFiles...)); err != nil {
+	if err := errors.Join(err, markOriginal(dir)); err != nil {
 		return nil, err
 	}
 	admin, err := json.MarshalIndent(Credentials{User: "admin", Password: rand.Text(), Token: rand.Text()}, "", "  ")
@@ -66,21 +68,36 @@ func Init(dir string, hosts []string) (*Keys, error) {
 	return Load(dir)
 }
 
+// makeNodeFolders gives each host a key of its own, which a drain can revoke, and NodeFolder one for all of them.
+func makeNodeFolders(dir string, hosts []string) error {
+	err := certify(dir, filepath.Join(dir, NodeFolder), hosts)
+	for _, host := range hosts {
+		if err == nil && !strings.HasPrefix(host, "*") {
+			err = certify(dir, filepath.Join(dir, HostsFolder, host), []string{host})
+		}
+	}
+	return err
+}
+
 // Certify makes the folder out for the nodes at hosts, with a new certificate from the
 // authority in dir. A server certificate in dir goes along, as it does to NodeFolder.
 func Certify(dir, out string, hosts []string) error {
 	if err := checkHosts(hosts); err != nil {
 		return err
 	}
+	if exists(filepath.Join(out, nodeKeyFile)) {
+		return fmt.Errorf("%s holds a node's keys already; name a new folder", out)
+	}
+	return certify(dir, out, hosts)
+}
+
+func certify(dir, out string, hosts []string) error {
 	authority, err := loadAuthority(dir)
 	if err != nil {
 		return fmt.Errorf("%w; name the folder that `shoal init` made, or issue the certificate with your own authority", err)
 	}
 	if end := authority.Leaf.NotAfter; end.Before(time.Now()) {
 		return fmt.Errorf("the authority in %s expired at %s; %s", dir, end.Format(time.RFC3339), remedies[AuthorityFile])
-	}
-	if exists(filepath.Join(out, nodeKeyFile)) {
-		return fmt.Errorf("%s holds a node's keys already; name a new folder", out)
 	}
 	if err := copyFiles(dir, out, AuthorityFile, serverCertFile, serverKeyFile); err != nil {
 		return err

@@ -2,10 +2,11 @@
 // configurations of its ports.
 //
 // A process belongs to the cluster if it holds a certificate that the folder's
-// authority has signed for use as a client. Keys are immutable once loaded.
+// authority has signed for use as a client, and whose key has not left the cluster with a node. Keys are immutable once loaded.
 package pki
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -37,9 +38,13 @@ const (
 	foundedFile = "founded"
 )
 
-// NodeFolder is the part of a keys folder that goes to the machines. It holds neither the
-// authority's key nor an administrator's secret.
-const NodeFolder = "nodes"
+// These are the parts of a keys folder that go to the machines. They hold neither the authority's key nor an administrator's secret.
+const (
+	// HostsFolder has a folder for each host, by its name.
+	HostsFolder = "hosts"
+	// NodeFolder is for machines that cannot have one each, such as the pods of a StatefulSet.
+	NodeFolder = "nodes"
+)
 
 var nodeFiles = []string{AuthorityFile, nodeCertFile, nodeKeyFile, serverCertFile, serverKeyFile}
 
@@ -170,6 +175,20 @@ func (e Expiry) Remedy() string { return remedies[filepath.Base(e.File)] }
 
 // Expiry returns that of the certificate which expires first.
 func (k *Keys) Expiry() Expiry { return k.current.Load().expiry }
+
+// Fingerprint names a certificate's key, so it is the same in every certificate for that key.
+type Fingerprint string
+
+// FingerprintOf returns that of a certificate.
+func FingerprintOf(certificate *x509.Certificate) Fingerprint {
+	sum := sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
+	return Fingerprint(sum[:fingerprintBytes])
+}
+
+const fingerprintBytes = 16
+
+// Fingerprint returns that of the key with which new connections prove membership.
+func (k *Keys) Fingerprint() Fingerprint { return FingerprintOf(k.current.Load().node.Leaf) }
 
 // verify checks who signed a chain. It ignores host names: every node has the same
 // rights, and says which one it is after the handshake.

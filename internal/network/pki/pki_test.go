@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -90,11 +91,23 @@ func TestOperatorsBringTheirOwnCertificates(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. While machines share a key, a drain cannot end one machine's membership.
-func TestNoKeyOfANewClusterServesTwoMachines(t *testing.T) {
-	leaf := mustInit(t, t.TempDir(), "db1.example", "db2.example").current.Load().node.Leaf
-	if leaf.VerifyHostname("db1.example") == nil && leaf.VerifyHostname("db2.example") == nil {
-		t.Skip("expected to fail: one certificate is for both")
+func TestEachHostOfANewClusterHasAKeyOfItsOwn(t *testing.T) {
+	dir, hosts := t.TempDir(), []string{"db1.example", "192.0.2.7"}
+	operator := mustInit(t, dir, append(hosts, "*.pods.example")...)
+	seen := map[Fingerprint]bool{operator.Fingerprint(): true}
+	for folder, serves := range map[string][]string{NodeFolder: hosts, "hosts/db1.example": hosts[:1], "hosts/192.0.2.7": hosts[1:]} {
+		keys, err := Load(filepath.Join(dir, folder))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if seen[keys.Fingerprint()] || keys.Admin.Password != "" || exists(filepath.Join(dir, folder, authorityKeyFile)) {
+			t.Errorf("%s has another folder's secret", folder)
+		}
+		seen[keys.Fingerprint()] = true
+		for _, host := range hosts {
+			if err := keys.current.Load().node.Leaf.VerifyHostname(host); (err == nil) != slices.Contains(serves, host) {
+				t.Errorf("as %s, the certificate in %s gives %v", host, folder, err)
+			}
+		}
 	}
-	t.Error("this now passes: make it a plain test of a drained machine, and remove the known issue")
 }

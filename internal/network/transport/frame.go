@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 
+	"shoal/internal/network/pki"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -52,6 +53,8 @@ type connection struct {
 	// peer is the node at the other end, and eras what it said of itself.
 	peer topology.NodeID
 	eras Eras
+	// key is that end's, once it has been looked up.
+	key pki.Fingerprint
 	// buffer[start:end] has been received and not yet returned.
 	buffer     []byte
 	start, end int

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -18,6 +19,7 @@ var (
 	ErrRefused = errors.New("handshake refused")
 	// ErrWrongCluster means that it has the same keys, but was founded apart.
 	ErrWrongCluster = errors.New("wrong cluster")
+	errOwnKey       = errors.New("node.key is no member's")
 )
 
 // greeting is the first frame from the dialler.
@@ -42,6 +44,8 @@ type verdict struct {
 	Removed bool
 	// Taken says that the listener knows another folder by the dialler's id.
 	Taken bool `json:",omitzero"`
+	// Revoked says that the dialler's key has left the cluster.
+	Revoked bool `json:",omitzero"`
 	// Introduction answers the dialler's. Younger says that the listener has the dialler's id, and has run for less long.
 	Introduction *introduction `json:",omitempty"`
 	Younger      bool          `json:",omitempty"`
@@ -70,6 +74,10 @@ func (t *Transport) connect(ctx context.Context, address string, hello greeting)
 		if t.config.Cluster != "" && answer.Cluster != t.config.Cluster {
 			return fmt.Errorf("%w: the node at %s belongs to cluster %s, not %s", ErrWrongCluster, address, answer.Cluster, t.config.Cluster)
 		}
+		// Nothing that it says counts.
+		if err := t.revocationOf(c).err(); err != nil {
+			return fmt.Errorf("%w: the node at %s is no member: %w", ErrRefused, address, err)
+		}
 		// A node that has not heard of the last recovery may be of the history that was given up.
 		if answer.Removed && answer.Era >= t.eras().Era && t.config.OnRemoved != nil {
 			t.config.OnRemoved()
@@ -82,6 +90,9 @@ func (t *Transport) connect(ctx context.Context, address string, hello greeting)
 		}
 		if err := t.checkProgram(answer.Node, answer.Program, answer.Eras); err != nil {
 			return fmt.Errorf("%w: %w", ErrRefused, err)
+		}
+		if answer.Revoked {
+			return fmt.Errorf("%w: %w: %s", ErrRefused, errOwnKey, answer.Refusal)
 		}
 		if answer.Refusal != "" {
 			return fmt.Errorf("%w: %s", ErrRefused, answer.Refusal)
@@ -108,9 +119,10 @@ func (t *Transport) welcome(raw net.Conn) (*connection, greeting, error) {
 		}
 		c.peer, c.eras = hello.Node, hello.Eras
 		outsider := t.checkMember(hello.Node, hello.Eras)
-		refusal := t.refusal(hello, outsider)
+		revoked := t.revocationOf(c).err()
+		refusal := t.refusal(hello, cmp.Or(outsider, revoked))
 		answer := verdict{Program: version.Own(), Identity: t.config.Identity, Eras: t.eras(), Refusal: refusal, Taken: errors.Is(outsider, errIDTaken)}
-		answer.Removed = outsider != nil && !answer.Taken
+		answer.Removed, answer.Revoked = outsider != nil && !answer.Taken, outsider == nil && revoked != nil
 		if hello.Cluster == t.Cluster() && hello.Era > answer.Era {
 			t.askEras(hello.Address)
 		}

@@ -171,10 +171,11 @@ func (l *link) run(c *connection) {
 	defer context.AfterFunc(t.lifetime, c.close)()
 	l.connection = c
 	go l.writeAll()
-	for admittedIn := uint64(0); ; {
+	var last standing
+	for {
 		f, err := c.readFrame()
-		if era := t.eras().Era; err == nil && era != admittedIn {
-			admittedIn, err = era, t.checkMember(c.peer, c.eras)
+		if err == nil {
+			err = t.checkStanding(c, &last)
 		}
 		if err != nil {
 			c.close()

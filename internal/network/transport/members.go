@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/network/pki"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/version"
 )
@@ -33,6 +34,59 @@ type Members interface {
 	Disowned(topology.NodeID, Eras) bool
 	// FolderOf returns the folder that has an id, or "" if none is known to.
 	FolderOf(topology.NodeID) string
+	// Revocation is zero for a key that may prove membership.
+	Revocation(pki.Fingerprint) Revocation
+}
+
+// Revocation says with which node a key has left the cluster, and when this node first knew of that.
+type Revocation struct {
+	Owner   topology.NodeID
+	Learned time.Time
+}
+
+// revokedGrace is how long the open connections of a revoked key last. A drained node needs them to finish its clients' statements.
+const revokedGrace = 30 * time.Second
+
+func (r Revocation) err() error {
+	if r.Owner == 0 {
+		return nil
+	}
+	return fmt.Errorf("the key was revoked when node %d was removed; make a new keys folder with `shoal certify`", r.Owner)
+}
+
+// revocationOf returns that of the key at the other end of a connection, whose TLS handshake is done.
+func (t *Transport) revocationOf(c *connection) Revocation {
+	if t.config.Members == nil {
+		return Revocation{}
+	}
+	if c.key == "" {
+		c.key = pki.FingerprintOf(c.secure.ConnectionState().PeerCertificates[0])
+	}
+	return t.config.Members.Revocation(c.key)
+}
+
+// standing is what a connection's reader last found out about the other end.
+type standing struct {
+	era, revision uint64
+	revocation    Revocation
+}
+
+// checkStanding fails once the other end of an open connection is no member any more.
+func (t *Transport) checkStanding(c *connection, last *standing) error {
+	now := t.eras()
+	if now.Era != last.era {
+		if err := t.checkMember(c.peer, c.eras); err != nil {
+			return err
+		}
+	}
+	if now.Revision != last.revision {
+		last.revocation = t.revocationOf(c)
+	}
+	last.era, last.revision = now.Era, now.Revision
+	if last.revocation.Owner != 0 && time.Since(last.revocation.Learned) >= revokedGrace {
+		return last.revocation.err()
+	}
+	return nil
 }
 
 // errIDTaken is no proof that a node is not a member: of two histories that gave out its id, this node may know only the lost one.

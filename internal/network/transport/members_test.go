@@ -1,10 +1,13 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"shoal/internal/network/pki"
 	"shoal/internal/values/topology"
 )
 
@@ -14,9 +17,23 @@ type history struct {
 	era     atomic.Uint64
 	hostile bool
 	removed chan struct{}
+	// revocation, if it is set, is that of every key. Each has a revision of its own.
+	revocation atomic.Pointer[Revocation]
+	revision   atomic.Uint64
 }
 
-func (h *history) Eras() Eras { return Eras{Folder: h.folder, Era: h.era.Load()} }
+func (h *history) revoke(learned time.Time) {
+	h.revocation.Store(&Revocation{Owner: 2, Learned: learned})
+	h.revision.Add(1)
+}
+
+func (h *history) Revocation(pki.Fingerprint) Revocation {
+	return *cmp.Or(h.revocation.Load(), new(Revocation))
+}
+
+func (h *history) Eras() Eras {
+	return Eras{Folder: h.folder, Era: h.era.Load(), Revision: h.revision.Load()}
+}
 
 func (h *history) Removed(id topology.NodeID) bool { return h.hostile && id != 0 }
 
@@ -53,6 +70,27 @@ func TestARecoveryEndsTheConnectionsOfALostHistory(t *testing.T) {
 	mustEcho(t, lost, 1, kindEcho, nil)
 	recovered.era.Store(1)
 	if _, err := lost.Call(t.Context(), 1, kindEcho, nil); err == nil {
+		t.Error("a request was served")
+	}
+}
+
+func TestARevokedKeyMakesNoConnectionAndSoonLosesItsOpenOnes(t *testing.T) {
+	n, known := newNetwork(t), &history{}
+	member := n.start(1, known.setUp)
+	leaver := n.start(2)
+	mustEcho(t, leaver, 1, kindEcho, nil)
+
+	known.revoke(time.Now().Add(time.Hour))
+	mustEcho(t, leaver, 1, kindEcho, nil)
+	if _, err := leaver.CallAddress(t.Context(), member.config.Address, kindEcho, nil); !errors.Is(err, ErrRefused) {
+		t.Errorf("a new connection from it gave %v", err)
+	}
+	if _, err := member.Introduce(t.Context(), leaver.config.Address); !errors.Is(err, ErrRefused) {
+		t.Errorf("a new connection to it gave %v", err)
+	}
+
+	known.revoke(time.Now().Add(-revokedGrace))
+	if _, err := leaver.Call(t.Context(), 1, kindEcho, nil); err == nil {
 		t.Error("a request was served")
 	}
 }

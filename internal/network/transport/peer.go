@@ -138,7 +138,7 @@ func (t *Transport) noteCertificate(err error) {
 	alert, _ := errors.AsType[*net.OpError](err)
 	// A node that has yet to join answers with an internal error. crypto/tls does not export the type of a peer's alert.
 	const internalError = tls.AlertError(80)
-	if !refusedHere && (alert == nil || alert.Op != "remote error" || alert.Err.Error() == internalError.Error()) {
+	if !refusedHere && !errors.Is(err, errOwnKey) && (alert == nil || alert.Op != "remote error" || alert.Err.Error() == internalError.Error()) {
 		return
 	}
 	now, due := int64(time.Since(t.started)), t.certificateWarningDue.Load()

@@ -66,6 +66,8 @@ type Config struct {
 	TrustAnchor bool
 	// TrustFiles is the operator's word that Dir was moved whole, and is not an old copy.
 	TrustFiles bool
+	// Pod is the UID of the Kubernetes pod that the node runs in, or empty. See makeWayForNewNode.
+	Pod string
 	// DeadAfter is how long a node is silent before its work is given to others.
 	DeadAfter time.Duration
 	// MemoryBytes is the node's budget. If it is 0, the budget follows what the machine has free.

@@ -59,6 +59,8 @@ type identity struct {
 	Era uint64 `json:",omitzero"`
 	// Newcomer is set from joining until the node has seen that no range waits for an older node that it may have been, and that history has its copies.
 	Newcomer bool `json:",omitzero"`
+	// RemovedIn is the Config.Pod in which the node was serving when it was removed.
+	RemovedIn string `json:",omitzero"`
 	// Founding and Admin are set until this node has finished making the cluster.
 	Founding bool
 	Admin    firstAdmin `json:",omitzero"`

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/control/meta"
+	"shoal/internal/network/pki"
 	"shoal/internal/network/transport"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/sqlstate"
@@ -104,7 +105,7 @@ func (n *Node) askSeeds(ctx context.Context, network *transport.Transport, seeds
 }
 
 func (n *Node) description() meta.Node {
-	return meta.Node{Folder: n.identity.Folder, Node: topology.Node{
+	return meta.Node{Folder: n.identity.Folder, Keys: []pki.Fingerprint{n.keys.Fingerprint()}, Node: topology.Node{
 		ID: n.identity.Node, Machine: n.config.Machine, Zone: n.config.Zone, Program: version.Own(),
 		PeerAddress: n.peerPort.advertised, SQLAddress: n.sqlPort.advertised, HTTPAddress: n.httpPort.advertised,
 	}}

@@ -41,6 +41,10 @@ func Run(ctx context.Context, config Config) error {
 		case ctx.Err() != nil && errors.Is(err, ctx.Err()):
 			return nil
 		case errors.Is(err, errDiskRecovered):
+		case errors.Is(err, ErrRemoved) && config.Pod != "":
+			if err := makeWayForNewNode(config); err != nil {
+				return err
+			}
 		case isDamage(err) && ctx.Err() == nil:
 			if err = mend(ctx, config, err); isPassing(err) {
 				// The next start finds the damage again.
@@ -76,6 +80,9 @@ func runOnce(ctx context.Context, config Config) error {
 	case <-n.Failed():
 	}
 	failure := n.Err()
+	if errors.Is(failure, ErrRemoved) {
+		n.noteRemoval()
+	}
 	if isDamage(failure) || errors.Is(failure, ErrRemoved) || errors.Is(failure, ErrIDTaken) || errors.Is(failure, transport.ErrWrongCluster) || errors.Is(failure, transport.ErrTwin) {
 		_ = n.Close() // It can only repeat the failure.
 		return failure

@@ -152,7 +152,7 @@ func (n *Node) startMembership(isNew bool) (err error) {
 			peer, _ := n.meta.View().Node(id)
 			return peer.PeerAddress
 		},
-		Members:   members{n, n.identity.Folder, n.identity.Era},
+		Members:   &members{node: n, folder: n.identity.Folder, joined: n.identity.Era},
 		OnRemoved: func() { n.fail(ErrRemoved) },
 		OnIDTaken: func() { n.fail(ErrIDTaken) },
 	}

@@ -101,7 +101,7 @@ func (n *Node) followView(ctx context.Context) {
 
 func (n *Node) checkMembership(ctx context.Context, view *meta.View) {
 	recorded, known := view.Node(n.ID())
-	switch actual, outdated := n.description(), version.Own().CheckCluster(view.Catalog.ClusterVersion); {
+	switch actual, outdated := n.description().AsOf(view.Catalog.ClusterVersion), version.Own().CheckCluster(view.Catalog.ClusterVersion); {
 	case recorded.State == meta.Removed || view.Disowns(n.ID(), n.identity.Folder, n.identity.Era):
 		n.fail(ErrRemoved)
 	case outdated != nil:
@@ -109,11 +109,11 @@ func (n *Node) checkMembership(ctx context.Context, view *meta.View) {
 	case !known:
 	case recorded.Folder != "" && recorded.Folder != n.identity.Folder:
 		n.fail(ErrIDTaken)
-	case recorded.Node != actual.Node || recorded.Displaced:
+	case recorded.Node != actual.Node || recorded.Key() != actual.Key() || recorded.Displaced:
 		if err := n.checkFormerAddress(ctx); err != nil {
 			n.fail(err)
 		} else if err := n.meta.Register(ctx, actual); err != nil {
-			n.log.Warn("cannot record this node's new addresses or release yet", "error", err)
+			n.log.Warn("cannot record this node's new addresses, release or key yet", "error", err)
 		}
 	}
 }

@@ -41,7 +41,7 @@ func TestDeploymentAsDocumented(t *testing.T) {
 	hosts := []string{network + "1", network + "2", network + "3"}
 	mustShoal(t, "init", "--keys", path("keys"), "--hosts", hosts[0]+","+hosts[1])
 	mustShoal(t, "certify", "--keys", path("keys"), "--hosts", hosts[2], "--out", path("late"))
-	for _, folder := range []string{"keys/nodes", "late"} {
+	for _, folder := range []string{"keys/nodes", "keys/hosts/" + hosts[0], "late"} {
 		if files, _ := filepath.Glob(path(folder + "/*")); strings.ReplaceAll(strings.Join(files, " "), path(folder)+"/", "") != "ca.crt node.crt node.key" {
 			t.Errorf("the machines are given %v", files)
 		}
@@ -61,7 +61,7 @@ func TestDeploymentAsDocumented(t *testing.T) {
 	refuseToFound("copy")
 
 	var nodes []*exec.Cmd
-	for i, keys := range []string{"keys/nodes", "keys/nodes", "late"} {
+	for i, keys := range []string{"keys/hosts/" + hosts[0], "keys/nodes", "late"} {
 		nodes = append(nodes, start(t, exec.Command(clitest.Program(t), append(node(i, keys), "--join", strings.Join(hosts, ":7402,")+":7402")...)))
 	}
 	eventually(t, func() error {

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -18,18 +19,23 @@ func newInitCommand() *cobra.Command {
 		Use:   "init --keys DIR",
 		Short: "Make a new cluster's keys and first credentials",
 		Long: `Makes a folder with a new cluster's certificates, and the password and token of its
-first administrator. Keep the folder off the cluster's machines, and give them only
-DIR/nodes. That is secret too: any process that has it can join the cluster.`,
+first administrator. Keep the folder off the cluster's machines, and give each only
+DIR/hosts/HOST. That is secret too: any process that has it can join the cluster, until
+that machine's nodes are drained. DIR/nodes serves all hosts, so no drain revokes it.`,
 		Example: `  shoal init --keys ./keys --hosts db1.example,db2.example,db3.example`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if _, err := pki.Init(dir, hosts); err != nil {
 				return err
 			}
+			forMachines := filepath.Join(dir, pki.HostsFolder, "HOST")
+			if _, err := os.Stat(filepath.Dir(forMachines)); err != nil {
+				forMachines = filepath.Join(dir, pki.NodeFolder)
+			}
 			fmt.Fprintf(command.OutOrStdout(), "The administrator's password and token are in %s.\n"+
-				"Copy only %s to the machines, and start `shoal node` on each with the same --join.\n"+
+				"Copy only %s to each machine, and start `shoal node` on each with the same --join.\n"+
 				"Then run `shoal found --keys %s --peer HOST:7402` here.\n",
-				filepath.Join(dir, "admin.json"), filepath.Join(dir, pki.NodeFolder), dir)
+				filepath.Join(dir, "admin.json"), forMachines, dir)
 			return nil
 		},
 	}

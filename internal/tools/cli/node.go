@@ -69,6 +69,7 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Advertise.HTTP, "advertise-http", "", "host or host:port by which clients reach --http")
 	flags.StringVar(&c.Advertise.Peer, "advertise-peer", "", "host or host:port by which other nodes reach --peer")
 	flags.StringVar(&c.Machine, "machine", "", "name shared by the nodes of one machine (default: the host name)")
+	flags.StringVar(&c.Pod, "pod", "", "UID of the Kubernetes pod; one that finds the folder of a node that was removed in another pod moves it aside, and joins anew")
 	flags.StringVar(&c.Zone, "zone", "", "name shared by the machines that can fail together")
 	flags.StringVar((*string)(&c.TLS), "tls", string(node.TLSAuto), "TLS for SQL and HTTP: auto (unless on loopback), on or off")
 	flags.DurationVar(&c.DeadAfter, "dead-after", gossip.DefaultDeadAfter, "how long a node is silent before its replicas are rebuilt elsewhere")
