@@ -310,7 +310,7 @@ func TestANodeThatIsCutOffShowsOnlyWhatARepairNeeds(t *testing.T) {
 	for _, text := range []string{
 		"TABLE pg_class", "TABLE pg_attribute", "TABLE pg_roles", "TABLE pg_settings", "TABLE pg_views", "TABLE information_schema.columns", "TABLE pg_stat_activity",
 		"TABLE formula", "EXPLAIN TABLE formula", "EXPLAIN TABLE recipes", "DECLARE c CURSOR WITH HOLD FOR TABLE formula", "PREPARE p AS TABLE recipes", "COPY (TABLE formula) TO STDOUT",
-		"SELECT 'recipes'::regclass", "SELECT '{recipes}'::regclass[]", "SELECT pg_get_viewdef('formula')", "SELECT to_regclass('recipes')", "SELECT has_table_privilege('admin', 'recipes', 'SELECT')",
+		"SELECT 'recipes'::regclass", "SELECT '{16384}'::oid[]::regclass[]", "SELECT pg_get_viewdef('formula')", "SELECT to_regclass('recipes')", "SELECT has_table_privilege('admin', 'recipes', 'SELECT')",
 		"SHOW ALL", "SHOW shoal.archive", "SELECT current_setting('shoal.archive')", "SELECT pg_terminate_backend(1)",
 	} {
 		expectFailure(t, s, text, sqlstate.Unavailable)
