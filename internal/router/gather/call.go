@@ -37,7 +37,7 @@ type call struct {
 	spans []keys.Span
 	// described is the first range that was asked for, or nil.
 	described *topology.Range
-	// timed calls are light reads. They may be hedged, and measure the node's speed.
+	// timed calls are light reads. They are hedged if they are late, and measure the node's speed.
 	timed bool
 	// fallback is that of its choose.Choice.
 	fallback bool
@@ -69,6 +69,7 @@ type call struct {
 	hedgeAt time.Duration
 	// Others are asked for the keys of a hedged or stalled call. Its reply still counts.
 	hedged, stalled bool
+	link            linkWatch
 }
 
 func (e *fetch) inbox() *inbox {
@@ -136,6 +137,8 @@ func (e *fetch) send(c *call, kind protocol.Kind, appendBody func([]byte) []byte
 	if c.timed {
 		late := e.view.Peers.Asked(c.node, c.sent) * e.terms.HedgePercent / 100
 		c.hedgeAt = c.sent + c.idle/2 + late + 2*c.expected
+	} else if c.isRead && c.node != e.view.Node {
+		c.link.allowance = e.view.Peers.Of(c.node).LongestTrip()
 	}
 	e.calls = append(e.calls, c)
 }
@@ -185,7 +188,7 @@ func (e *fetch) watchCalls(now time.Duration) {
 		if now >= c.nextProbe {
 			e.probe(c, now)
 		}
-		if c.hedgeAt != 0 && now >= c.hedgeAt {
+		if e.watchLink(c, now); c.hedgeAt != 0 && now >= c.hedgeAt {
 			e.hedge(c, now)
 		}
 	}

@@ -58,14 +58,14 @@ func (g *Gatherer) sendProbe(node topology.NodeID, id uint64, key keys.Key, now 
 func (g *Gatherer) ReceiveReply(from topology.NodeID, id uint64, body []byte) {
 	now := g.now()
 	g.view.Peers.Heard(from, now)
-	g.table.deliver(delivery{id: id, at: now, reply: body})
+	g.table.deliver(delivery{id: id, from: from, at: now, reply: body})
 }
 
 // ReceiveInvite takes the invitation of a command that was offered.
 func (g *Gatherer) ReceiveInvite(from topology.NodeID, id uint64) {
 	now := g.now()
 	g.view.Peers.Heard(from, now)
-	g.table.deliver(delivery{id: id, at: now, invited: true})
+	g.table.deliver(delivery{id: id, from: from, at: now, invited: true})
 }
 
 // ReceiveAlive takes the answer to a probe.
@@ -84,13 +84,14 @@ func (g *Gatherer) ReceiveAlive(from topology.NodeID, id uint64, body []byte) {
 			g.view.NoteAbsence(from, key, absent, now)
 		}
 	}
-	g.table.deliver(delivery{id: id, at: now, progress: state})
+	g.table.deliver(delivery{id: id, from: from, at: now, progress: state})
 }
 
 // delivery is word of a call.
 type delivery struct {
-	id uint64
-	at time.Duration
+	id   uint64
+	from topology.NodeID
+	at   time.Duration
 	// reply is nil if the node only answered a probe, with progress, or invited a command.
 	reply    []byte
 	progress protocol.Progress
@@ -109,6 +110,15 @@ type callTable struct {
 	mutex   sync.Mutex
 	last    uint64
 	waiting map[uint64]*inbox
+	// replied has each node's latest call that was still open when it replied.
+	replied map[topology.NodeID]uint64
+}
+
+// hasRepliedAfter reports whether a node has replied to a later call than id.
+func (t *callTable) hasRepliedAfter(node topology.NodeID, id uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.replied[node] > id
 }
 
 // open returns a new call id, which is never 0.
@@ -130,7 +140,9 @@ func (t *callTable) deliver(word delivery) {
 	t.mutex.Lock()
 	box := t.waiting[word.id]
 	if box != nil {
-		box.deliveries = append(box.deliveries, word)
+		if box.deliveries = append(box.deliveries, word); word.reply != nil {
+			t.replied[word.from] = max(t.replied[word.from], word.id)
+		}
 	}
 	t.mutex.Unlock()
 	if box != nil && (word.reply != nil || word.invited) {

@@ -76,7 +76,7 @@ type Gatherer struct {
 // New returns a Gatherer that is ready for replies, and tells view what they show.
 func New(view *choose.View, config Config) *Gatherer {
 	// Replies to an earlier run of this node must not match this run's calls.
-	g := &Gatherer{config: config, view: view, table: callTable{last: config.Scheduler.Random() >> 1, waiting: map[uint64]*inbox{}}}
+	g := &Gatherer{config: config, view: view, table: callTable{last: config.Scheduler.Random() >> 1, waiting: map[uint64]*inbox{}, replied: map[topology.NodeID]uint64{}}}
 	g.readJobs.New = func() any {
 		j := new(readJob)
 		j.useInline = j.absorbInline

@@ -56,6 +56,8 @@ type Peer struct {
 	roundTrip time.Duration
 	// farness is the round trip of the last probe if the node is far, and otherwise 0. It does not fade.
 	farness time.Duration
+	// echoedFor is when the latest probe that it has answered was sent.
+	echoedFor time.Duration
 	// busy is the share of its cores that the node spent on reads, as of sampled.
 	busy     float64
 	inFlight int
@@ -120,6 +122,18 @@ func (t *Table) UsualCost(p Peer, now time.Duration) time.Duration {
 
 // FarCost is what slow answers to probes add to the cost of a request that is not timed.
 func (p Peer) FarCost() time.Duration { return avoidedFactor * p.farness }
+
+// LongestTrip is how long a round trip may take before the link has become slower than it was known to be.
+func (p Peer) LongestTrip() time.Duration { return farEcho + 2*p.farness }
+
+// IsFartherThan reports whether the last probe that the node answered took longer than a trip of at least LongestTrip.
+func (p Peer) IsFartherThan(trip time.Duration) bool { return p.farness > trip }
+
+// WasProbedSince reports whether a probe has been sent since some time.
+func (p Peer) WasProbedSince(at time.Duration) bool { return p.probedAt >= at }
+
+// HasEchoedSince reports whether such a probe has been answered.
+func (p Peer) HasEchoedSince(at time.Duration) bool { return p.echoedFor >= at }
 
 // Avoided reports whether the node has lately lacked data, or been outrun.
 func (p Peer) Avoided(now time.Duration) bool { return now < p.avoidedUntil }
@@ -262,7 +276,7 @@ func (t *Table) Stalled(from, until time.Duration) {
 func (t *Table) Echoed(node topology.NodeID, now, roundTrip, backlog time.Duration) {
 	seen := t.lock(node)
 	defer t.mutex.Unlock()
-	seen.farness = 0
+	seen.farness, seen.echoedFor = 0, max(seen.echoedFor, now-roundTrip)
 	if roundTrip >= farEcho {
 		seen.farness = roundTrip
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -78,6 +79,51 @@ func TestHeavyReadsKeepAwayFromANodeWithASlowLink(t *testing.T) {
 					}
 				})
 			})
+		}
+	}
+}
+
+func TestHeavyReadsDoNotWaitForANodeWhoseOldAnswersKeepComing(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	const steps = 100
+	for _, delay := range []time.Duration{350 * time.Millisecond, time.Second} {
+		for name, victim := range map[string]topology.NodeID{"a replica": 3, "a hub": firstHub} {
+			// A link that slows down little by little is never quiet.
+			for _, onset := range []time.Duration{0, 4 * delay} {
+				t.Run(fmt.Sprintf("%s gets late by %v within %v", name, delay, onset), func(t *testing.T) {
+					stage(t, firstQuiet, func(s *scene) {
+						s.useHubs()
+						s.splitAt(2, 3, 4, 5, 6, 7, 8, 9)
+						through := s.node(firstQuiet).server
+						if victim != firstHub {
+							through = s.node(secondHub).server
+						}
+						var worst time.Duration
+						reads := s.startLoad(5*time.Millisecond, func() error {
+							op, snapshot, err := s.takeSnapshot(through)
+							began := s.now
+							if err == nil {
+								_, err = s.read(through, op, &backend.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Prefix()}, Heavy: true}, question{page: deviceCount})
+							}
+							worst = max(worst, s.now-began)
+							return err
+						})
+						s.clients.sleep(time.Second)
+						for range steps {
+							if s.node(victim).networkDelay += delay / steps; onset > 0 {
+								s.clients.sleep(onset / steps)
+							}
+						}
+						s.clients.sleep(5 * delay)
+						s.stop(reads, 1)
+						s.node(victim).networkDelay = 0
+						if t.Logf("the slowest read took %v", worst); worst > 500*time.Millisecond {
+							t.Error("it waited for the slow link")
+						}
+					})
+				})
+			}
 		}
 	}
 }
