@@ -5,12 +5,14 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/audit"
 	"shoal/internal/sql/commit"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/rules"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -117,15 +119,42 @@ func addBuilding(c *catalog.Catalog, planned []rules.Demands) error {
 	return nil
 }
 
-// dropBuilding drops the indexes of a statement that has failed. If it cannot, they stay until they are dropped or made again.
-func (x *execution) dropBuilding() {
-	begun := x.building
+const (
+	// The indexes of a failed statement are dropped for up to dropFor, with dropPause between the attempts.
+	dropFor, dropPause = time.Minute, 100 * time.Millisecond
+	// dropPatience is what the refusal for an outage waits for that.
+	dropPatience = 100 * time.Millisecond
+)
+
+// dropBuilding drops the indexes of a statement that has failed, and waits for the first attempt at that.
+// If all fail, the indexes stay until they are dropped or made again.
+func (x *execution) dropBuilding(failure error) {
+	begun, schema, patience := x.building, x.config().Schema, backend.Forever
 	if begun == nil {
 		return
 	}
-	x.building = nil
-	x.session.abandonPending(backend.Forever)
-	_ = x.tidyCatalog(backend.Afresh(context.WithoutCancel(x.ctx)), func(c *catalog.Catalog) error {
+	if x.building = nil; sqlstate.OutageBehind(failure) != nil {
+		patience = dropPatience
+	}
+	x.session.abandonPending(patience)
+	x.session.recent = sharedSnapshot{}
+	x.session.Pause()
+	tried, noteTried := context.WithCancel(context.Background())
+	go func() {
+		defer noteTried()
+		drop := func() error {
+			ctx := backend.Afresh(context.Background())
+			return commit.AwaitClaims(ctx, func() error { return schema.ChangeCatalog(ctx, commit.Unclaimed(0, dropUnfinished(begun))) })
+		}
+		for began := time.Now(); commit.MayPass(drop()) && time.Since(began) < dropFor; time.Sleep(dropPause) {
+			noteTried()
+		}
+	}()
+	wait.Sleep(tried, patience)
+}
+
+func dropUnfinished(begun []rules.Demands) func(*catalog.Catalog) error {
+	return func(c *catalog.Catalog) error {
 		for _, d := range begun {
 			table := c.TableByID(d.Table.ID)
 			if table == nil {
@@ -139,5 +168,5 @@ func (x *execution) dropBuilding() {
 			}
 		}
 		return nil
-	})
+	}
 }

@@ -24,7 +24,7 @@ func (x *execution) defineWithRows(s *define.Statement, action audit.Action, tex
 		defer func() {
 			// The statement may start again.
 			if err != nil {
-				x.dropBuilding()
+				x.dropBuilding(err)
 			}
 		}()
 		if x.building, err = x.buildAhead(s, action, text); err != nil {

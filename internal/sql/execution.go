@@ -177,7 +177,7 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 		err = cmp.Or(x.session.Sync(x.ctx), err)
 	}
 	if err != nil {
-		x.dropBuilding()
+		x.dropBuilding(err)
 	}
 	x.writes = x.writes || unsaved && !t.HasWork()
 	err = x.withCause(err)

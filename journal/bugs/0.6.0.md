@@ -69,7 +69,7 @@ The layers are [the architecture's](../../docs/internals/architecture.md#package
 - [A script for another database deleted the real rows](another-database-reached-the-real-rows.md)
 - [An advisory lock was refused late](an-advisory-lock-was-refused-late.md)
 - [An INSERT in a transaction counted a reading that was already late](a-transaction-counted-a-late-reading.md)
-- [Building an index waits through an outage](building-an-index-waits-through-an-outage.md)
+- [Building an index waited through an outage](building-an-index-waits-through-an-outage.md)
 - [Freeing and backfilling ignored the search path](freeing-and-backfilling-ignored-the-search-path.md)
 - [`ILIKE`, `upper` and `lower` knew only ASCII](letters-were-only-those-of-ascii.md)
 - [`interpolate` invented a spike in the first bucket](interpolate-invented-a-spike.md)

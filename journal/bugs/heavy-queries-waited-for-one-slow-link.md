@@ -17,4 +17,5 @@ A hedge was chosen over a stall, since a fetch may give up on a stalled call, an
 
 **Cost.** A node that takes over 100 ms to answer a probe may have a heavy read repeated elsewhere. The retry budget pays for those probes and hedges. The effect on throughput was not measured.
 
-**Open again.** That fix and its test, `8f505b05`, were undone. Two tests of slow reads from a bucket failed once on a crowded machine, and its hedge was suspected. Both symptoms have since [been shown without it](a-census-filled-the-cache-of-the-bucket.md).
+**Undone, and put back.** That fix and its test, `8f505b05`, were undone. Two tests of slow reads from a bucket failed once on a crowded machine, and its hedge was suspected. Both symptoms have since [been shown without it](a-census-filled-the-cache-of-the-bucket.md).
+0.7.0 has both again, in `gather/link.go`. The same four cases fail without it, and the slowest read takes 302 ms with it.

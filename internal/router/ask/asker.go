@@ -205,5 +205,5 @@ func (a *Asker) Locate(span keys.Span) (protocol.Piece, directory.Entry) {
 
 // Unknown turns the error that ended a write into one that does not deny its effect.
 func Unknown(what string, cause error) *sqlstate.Error {
-	return sqlstate.Errorf(sqlstate.OutcomeUnknown, "%s: %v", what, cause)
+	return sqlstate.InDoubt(cause, "%s: %v", what, cause)
 }

@@ -32,7 +32,8 @@ type LastingError struct{ Cause error }
 
 func (e LastingError) Error() string { return e.Cause.Error() }
 
-// Persist repeats a commit of some long work, which is safe to repeat, through locks, rivals and outages of up to persistFor.
+// Persist repeats a commit of some long work, which is safe to repeat, through locks, rivals and overloads of up to persistFor.
+// A missing majority ends it. Nobody can see the work until all of it is done, so its outcome is never in doubt.
 func Persist(ctx context.Context, save func(context.Context) error) error {
 	const persistFor, pause = 30 * time.Second, 100 * time.Millisecond
 	for began := time.Now(); ; {
@@ -40,11 +41,18 @@ func Persist(ctx context.Context, save func(context.Context) error) error {
 		if lasting, ends := errors.AsType[LastingError](err); ends {
 			return lasting.Cause
 		}
-		passes := slices.ContainsFunc([]sqlstate.Code{sqlstate.Conflict, sqlstate.Overloaded, sqlstate.Unavailable, sqlstate.OutcomeUnknown}, func(code sqlstate.Code) bool { return sqlstate.Is(err, code) })
-		if !passes || time.Since(began) > persistFor || !wait.Sleep(ctx, pause) {
+		if outage := sqlstate.OutageBehind(err); outage != nil {
+			return outage
+		}
+		if !MayPass(err) || time.Since(began) > persistFor || !wait.Sleep(ctx, pause) {
 			return unseen(ctx, err)
 		}
 	}
+}
+
+// MayPass reports whether work that is safe to repeat could get past err.
+func MayPass(err error) bool {
+	return slices.ContainsFunc([]sqlstate.Code{sqlstate.Conflict, sqlstate.Overloaded, sqlstate.Unavailable, sqlstate.OutcomeUnknown}, func(code sqlstate.Code) bool { return sqlstate.Is(err, code) })
 }
 
 // saveRowsAfter is SaveRows after a prelude, whose step runs at most once for all the attempts.

@@ -53,6 +53,8 @@ type Error struct {
 	// Table, Constraint and Column are what a row has violated, if they are known. No error that the meta range stores has those.
 	Table, Constraint string
 	Column            string `cbor:"-"`
+	// outage is the Unavailable that left the outcome unknown, if one did. It is not sent to other nodes.
+	outage error
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -131,5 +133,20 @@ func Partly(saved string, err error) error {
 	if saved == "" {
 		return err
 	}
-	return Errorf(OutcomeUnknown, "%s, and then: %v", saved, From(err))
+	return InDoubt(err, "%s, and then: %v", saved, From(err))
+}
+
+// InDoubt returns an OutcomeUnknown that cause has led to.
+func InDoubt(cause error, format string, args ...any) *Error {
+	err := Errorf(OutcomeUnknown, format, args...)
+	err.outage = OutageBehind(cause)
+	return err
+}
+
+// OutageBehind returns err if it is Unavailable, the cause of an InDoubt if that was, and otherwise nil.
+func OutageBehind(err error) error {
+	if err == nil || Is(err, Unavailable) {
+		return err
+	}
+	return From(err).outage
 }

@@ -1,0 +1,69 @@
+package sql_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/router/deadline"
+	"shoal/internal/sql"
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+)
+
+// lostAtASave is a node that loses every majority with its first commit of rows.
+type lostAtASave struct {
+	*sqltest.Cluster
+	down    atomic.Bool
+	once    atomic.Bool
+	refusal func(outage error) error
+}
+
+func waitForMajority() error {
+	time.Sleep(deadline.GiveUpAfter)
+	return sqlstate.Errorf(sqlstate.Unavailable, "there is no majority")
+}
+
+func (c *lostAtASave) Save(ctx context.Context, mutations []backend.Mutation, by backend.Author) (topology.Stamp, error) {
+	if !c.once.Swap(true) {
+		c.down.Store(true)
+	}
+	if c.down.Load() {
+		return 0, c.refusal(waitForMajority())
+	}
+	return c.Cluster.Save(ctx, mutations, by)
+}
+
+func (c *lostAtASave) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	if c.down.Load() {
+		return waitForMajority()
+	}
+	return c.Cluster.ChangeCatalog(ctx, edit)
+}
+
+func TestAnOutageEndsTheBuildingOfAnIndexInTimeAndLeavesNone(t *testing.T) {
+	for name, refusal := range map[string]func(error) error{
+		"refused":       func(outage error) error { return outage },
+		"left in doubt": func(outage error) error { return sqlstate.Partly("it may have been saved", outage) },
+	} {
+		onFakeClock(t, func(t *testing.T) {
+			c := sqltest.New(t)
+			c.Session(t).Must("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)")
+			node := &lostAtASave{Cluster: c, refusal: refusal}
+			c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
+			s, began := c.Session(t), time.Now()
+			_, err := s.Run("CREATE UNIQUE INDEX ON t (v)")
+			if took := time.Since(began); !sqlstate.Is(err, sqlstate.Unavailable) || took > backend.RefusalLimit {
+				t.Errorf("with its entries %s, it got %v after %v", name, err, took)
+			}
+			time.Sleep(20 * time.Second)
+			node.down.Store(false)
+			time.Sleep(2 * time.Second)
+			s.Must("INSERT INTO t VALUES (2, 2), (3, 2)")
+		})
+	}
+}
