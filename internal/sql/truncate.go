@@ -2,13 +2,16 @@ package sql
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/audit"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/define"
@@ -16,6 +19,7 @@ import (
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/version"
 )
 
 // TRUNCATE gives a table a new id, under which nothing is stored. That is a definition, which others see after the transaction's rows.
@@ -102,7 +106,9 @@ func (u *truncation) run(x *execution, command string) error {
 	}
 	t, stored := &x.session.transaction, map[catalog.TableID]catalog.TableID{}
 	before := plan.Map(u.readings, func(name string) *catalog.Table { return x.catalog.Tables[name] })
+	var locked []catalog.Table
 	err := x.editCatalog(audit.None, "", func(c *catalog.Catalog) error {
+		locked = u.storedSeries(c)
 		clear(stored)
 		maps.Copy(stored, t.Emptied)
 		return u.edit(c, stored)
@@ -113,10 +119,52 @@ func (u *truncation) run(x *execution, command string) error {
 	if t.Catalog != nil {
 		t.Emptied = stored
 	}
+	if err := x.noteEmptied(locked); err != nil {
+		return err
+	}
 	if u.cascades || len(before) == 0 || t.snapshot.Catalog == nil {
 		return nil
 	}
 	return x.checkFrozenSince(before)
+}
+
+// storedSeries returns those of its tables of readings that others may have written to.
+func (u *truncation) storedSeries(c *catalog.Catalog) (tables []catalog.Table) {
+	for _, name := range u.readings {
+		if table := c.Tables[name]; table != nil && table.Kind == catalog.SeriesTable && table.ID < catalog.FirstPrivateID {
+			tables = append(tables, *table)
+		}
+	}
+	return tables
+}
+
+// noteEmptied records how far the readings of some locked tables went, so that no sender's further try brings them back.
+// A TRUNCATE of readings must work while ranges are down, so without a quick answer they are taken to have gone as far as they could.
+func (x *execution) noteEmptied(locked []catalog.Table) error {
+	const patience = 500 * time.Millisecond
+	if len(locked) == 0 || x.catalog.ClusterVersion < version.V8 {
+		return nil
+	}
+	snapshot, err := x.config().Reader.Snapshot(x.ctx)
+	if err != nil {
+		return err
+	}
+	asking, stop := context.WithTimeout(backend.Afresh(x.ctx), patience)
+	defer stop()
+	newest := map[string]int64{}
+	for _, table := range locked {
+		if newest[table.Name], err = x.config().Writer.NewestTime(asking, snapshot, table.ID); err != nil {
+			newest[table.Name] = snapshot.Now + snapshot.Catalog.Settings.MaxFuture.Microseconds()
+		}
+	}
+	return x.editPrivately(func(c *catalog.Catalog) error {
+		for name, through := range newest {
+			if table := c.Tables[name]; through != catalog.NoCutoff {
+				table.Emptied = table.Emptied.And(catalog.Emptying{Stamp: snapshot.Stamp, Through: through})
+			}
+		}
+		return nil
+	})
 }
 
 // checkFrozenSince refuses to empty, without CASCADE, the buckets that a roll-up has frozen since the transaction's snapshot.

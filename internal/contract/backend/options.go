@@ -16,7 +16,7 @@ type WriteOptions struct {
 	// Since, unless it is 0, is the stamp at which the request began, or read what it writes. It undoes no DELETE after that.
 	Since topology.Stamp
 	// Undated, unless it is 0, is the cluster time at which a request arrived whose readings may have been saved before.
-	// It brings back no reading that was deleted after HeldSince or, if that is 0, shortly before.
+	// It brings back no reading that was deleted or truncated after HeldSince or, if that is 0, deleted shortly before.
 	Undated   int64
 	HeldSince topology.Stamp
 	// NotLate has the times at which a late reading is rejected, even by a table that stores those.

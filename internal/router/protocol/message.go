@@ -82,6 +82,8 @@ const (
 	TaskClassic Task = 76
 	// TaskDeviceCodes is TaskClassic, and also says what the other statuses of their devices show. It needs version.V8.
 	TaskDeviceCodes Task = 115
+	// TaskNewestTime finds the latest time at which a table has had a reading. It needs version.V8.
+	TaskNewestTime Task = 80
 	// TaskSettle compares readings with those that are stored. It needs version.V7.
 	TaskSettle Task = 72
 )

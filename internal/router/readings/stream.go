@@ -224,6 +224,7 @@ func (s *readingStream) prepare(ctx context.Context, snapshot backend.Snapshot, 
 			return nil, nil, err
 		}
 	}
+	rejectTruncated(readings, snapshot.Catalog, s.options.HeldSince)
 	sorted, rejected := s.withoutDeferred(setAside(readings, snapshot))
 	s.oldest.noteReadings(sorted)
 	inTurn(cpu.From(ctx), func() { sortForAppend(sorted) })

@@ -298,6 +298,8 @@ func (s *scanner) runTask() (resume keys.Key, err error) {
 		s.result, err = readings.Locate(asked.Args, s.views, s.result[:0])
 	case protocol.TaskLastCorrections:
 		s.result, err = readings.FindLastCorrections(s.views, s.result[:0])
+	case protocol.TaskNewestTime:
+		s.result, err = readings.FindNewestTime(asked.Args, s.views, s.result[:0])
 	case protocol.TaskDecision:
 		s.result, err = txn.ReadDecision(asked.Args, s.open[0].Decision, s.result[:0])
 	case protocol.TaskPending:

@@ -11,5 +11,6 @@ func (a *api) serveDestination(w http.ResponseWriter, r *http.Request, from call
 	current := from.Snapshot.Catalog
 	table := current.Tables[r.URL.Query().Get("table")]
 	writeJSON(w, http.StatusOK, ingest.Destination{Cluster: a.Cluster, MaxFuture: current.Settings.MaxFuture,
-		TakesNumbers: table != nil && table.Kind == catalog.SeriesTable && table.Source == 0 && !table.HoldsText()})
+		TakesNumbers: table != nil && table.Kind == catalog.SeriesTable && table.Source == 0 && !table.HoldsText(),
+		KeepsBriefly: ingest.KeepsBriefly(current, current.Tables[catalog.ReadingsTable])})
 }

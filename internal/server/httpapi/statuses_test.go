@@ -186,3 +186,16 @@ func TestALongPostSavesNoValueBesideAnotherLinesStatus(t *testing.T) {
 		t.Errorf("got %d %s", got.status, got.body)
 	}
 }
+
+func TestAHeldValueIsNotSavedWithoutItsTruncatedStatus(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 1)
+	postSteps(t, cluster, statusStep{"d", "@,quality=Good a=1 2", 204, "a 1 Good"})
+	queryText(t, cluster.Connect(0), "TRUNCATE text_readings")
+	const held = "readings,plant=p,line=l,device=e,quality=Uncertain a=7 1"
+	got := send(t, "POST", cluster.HTTPURL(0)+"/write?precision=s", held, "Authorization", "Token "+cluster.Keys.Admin.Token, "X-Shoal-Held-Since", "1")
+	if !strings.Contains(got.body, "truncated") {
+		t.Errorf("got %d %s", got.status, got.body)
+	}
+	postSteps(t, cluster, statusStep{"e", "@ b=1 1", 204, "b 1; a 7 late"})
+}

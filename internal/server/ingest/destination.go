@@ -9,4 +9,6 @@ type Destination struct {
 	MaxFuture time.Duration `json:"max_future_ns"`
 	// TakesNumbers says that the table which was asked about exists, and takes numeric readings.
 	TakesNumbers bool `json:"takes_numbers"`
+	// KeepsBriefly says that the messages which are kept whole expire too soon for that to stand in for their sender's copy.
+	KeepsBriefly bool `json:"keeps_briefly"`
 }

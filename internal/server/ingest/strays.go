@@ -75,6 +75,11 @@ func (a *absences) haveLasted(tables []string, wait time.Duration) bool {
 	return all || inVain >= mostInVain
 }
 
+// KeepsBriefly reports whether a table's rejected readings or strings expire too soon for it to take what could stay with its sender.
+func KeepsBriefly(tables *catalog.Catalog, table *catalog.Table) bool {
+	return table != nil && (catalog.Shorter(tables.Retention(table.Rejected).Period, leastRetention) || KeepsBriefly(tables, tables.TableByID(table.Text)))
+}
+
 // strayKeeper returns the table whose rejected readings take those of a post's lines that lack their table, or nil if they stay with their sender.
 // All the post's other readings have been counted, and last is its last piece.
 func (s *Saver) strayKeeper(p *Post, last *lineproto.Batch) *catalog.Table {
@@ -95,7 +100,7 @@ func (s *Saver) strayKeeper(p *Post, last *lineproto.Batch) *catalog.Table {
 		switch {
 		case table.Rejected == 0 || table.Text == 0:
 		case len(p.Tables.Restoring) > 0 && slices.ContainsFunc(p.Tables.Family(table), func(t *catalog.Table) bool { return slices.Contains(p.Tables.Restoring, t.ID) }):
-		case catalog.Shorter(p.Tables.Retention(table.Rejected).Period, leastRetention) && (p.Itemized || p.CanBeResent()):
+		case KeepsBriefly(p.Tables, table) && (p.Itemized || p.CanBeResent()):
 		case name == catalog.ReadingsTable:
 			return table
 		case first == nil || name < first.Name:

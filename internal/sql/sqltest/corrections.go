@@ -18,6 +18,11 @@ func (*Cluster) LastCorrections(context.Context, topology.Stamp) (map[catalog.Ta
 	return map[catalog.TableID]topology.Stamp{}, nil
 }
 
+// NewestTime implements backend.Corrector. No write of this cluster heeds it.
+func (*Cluster) NewestTime(context.Context, backend.Snapshot, catalog.TableID) (int64, error) {
+	return catalog.NoCutoff, nil
+}
+
 // RemoveRejected implements backend.Corrector.
 func (c *Cluster) RemoveRejected(ctx context.Context, _ topology.Stamp, readings []backend.Reading, by backend.Author) error {
 	removals := make([]backend.Mutation, len(readings))

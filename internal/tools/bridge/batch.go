@@ -11,6 +11,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/server/ingest"
 	"shoal/internal/server/lineproto"
+	"shoal/internal/values/topology"
 )
 
 // BatchBytes is where a batch ends, unless one message is larger. No message may take it far past mostBatchBytes.
@@ -37,8 +38,8 @@ type Delivery struct {
 	PacketID uint16
 	// IsKept is false if leaving it with the broker would save nothing more. IsOwed is false once its connection has ended.
 	IsKept, IsOwed bool
-	// IsResent says that the broker may have given it to a reader before.
-	IsResent bool
+	// HeldSince, unless it is 0, is the stamp since which an earlier reader may have saved it.
+	HeldSince topology.Stamp
 	// isKeptWhole says that the cluster has its lines as text, and the broker no longer.
 	isKeptWhole bool
 	// doubtful, unless it is 0, is the time of its lines that may repeat another message's.

@@ -19,8 +19,8 @@ import (
 const (
 	// aloneFor is how long the broker's answer stands for the present.
 	aloneFor = 250 * time.Millisecond
-	// anyStamp comes before every deletion.
-	anyStamp topology.Stamp = 1
+	// AnyStamp comes before every deletion.
+	AnyStamp topology.Stamp = 1
 )
 
 // tenure is how long a reader is known to have been the only one with its messages.
@@ -46,7 +46,7 @@ func (t *tenure) begin(stamp topology.Stamp) {
 // check returns the last stamp at which no other reader had the messages, and whether that is still so.
 // It waits for the broker only after a lull, since the answer queues behind the messages.
 func (t *tenure) check(ctx context.Context, now topology.Stamp, roundTrip func() error) (_ topology.Stamp, isAlone bool) {
-	t.begin(anyStamp)
+	t.begin(AnyStamp)
 	if last := t.proof.Load(); time.Since(last.askedAt) > aloneFor/2 && t.isAsking.CompareAndSwap(false, true) {
 		waiting, stop := context.WithTimeout(ctx, RetryPause)
 		go func(askedAt time.Time) {
@@ -66,8 +66,10 @@ func (t *tenure) check(ctx context.Context, now topology.Stamp, roundTrip func()
 
 // mayBeSavedSince comes before each try, and returns the stamp since which the lines may have been saved, or 0 if they cannot have been.
 func (p *Poster) mayBeSavedSince(ctx context.Context) topology.Stamp {
-	if slices.ContainsFunc(p.sending, func(d Delivery) bool { return d.IsResent }) {
-		p.heldSince = anyStamp
+	for _, d := range p.sending {
+		if d.HeldSince != 0 {
+			p.heldSince = min(cmp.Or(p.heldSince, d.HeldSince), d.HeldSince)
+		}
 	}
 	if p.heldSince != 0 {
 		return p.heldSince

@@ -69,7 +69,10 @@ func TestLinesThatAreSentAgainSaySinceWhenTheyAreHeld(t *testing.T) {
 	var got []string
 	for i := range replies {
 		b := &Batch{Lines: []byte("readings a=1 1\n")}
-		b.Deliveries = []Delivery{{Span: Span{0, len(b.Lines)}, IsResent: i == 4, IsOwed: i == 5}}
+		b.Deliveries = []Delivery{{Span: Span{0, len(b.Lines)}, IsOwed: i == 5}}
+		if i == 4 {
+			b.Deliveries[0].HeldSince = AnyStamp
+		}
 		if _, err := p.Save(t.Context(), b); err != nil {
 			t.Fatal(err)
 		}

@@ -74,7 +74,8 @@ type Poster struct {
 	claimsRefusedAt time.Time
 
 	// Confirm, if it is set, fails unless the broker still counts this reader as the holder of all that has not been withdrawn.
-	Confirm func(context.Context) error
+	// It precedes each try at some deliveries, and follows the reading of the stamp.
+	Confirm func(context.Context, topology.Stamp, []Delivery) error
 	// RoundTrip, if it is set, returns once the broker has answered on the connection that brought the messages. Any goroutine may call it.
 	RoundTrip func() error
 	tenure    tenure
@@ -153,12 +154,16 @@ func (r *reply) lacksTable() bool {
 
 // Check fails if the cluster does not take the credentials. It waits for a node that can tell.
 func (p *Poster) Check(ctx context.Context) (ingest.Destination, error) {
+	if _, err := p.request(ctx, http.MethodPost, writePath, nil, true); err != nil {
+		return ingest.Destination{}, err
+	}
+	return p.destination(ctx, true)
+}
+
+func (p *Poster) destination(ctx context.Context, atStart bool) (ingest.Destination, error) {
 	// A node that is yet to be upgraded, or a proxy that passes only posts, does not tell.
 	destination := ingest.Destination{MaxFuture: catalog.DefaultSettings().MaxFuture, TakesNumbers: true}
-	if _, err := p.request(ctx, http.MethodPost, writePath, nil, true); err != nil {
-		return destination, err
-	}
-	r, err := p.request(ctx, http.MethodGet, "/destination?table="+url.QueryEscape(p.table), nil, true)
+	r, err := p.request(ctx, http.MethodGet, "/destination?table="+url.QueryEscape(p.table), nil, atStart)
 	if err == nil && r.status == http.StatusOK {
 		err = json.Unmarshal(r.text, &destination)
 	}

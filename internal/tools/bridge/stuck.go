@@ -50,6 +50,14 @@ func (b *Batch) InFlight() (count int) {
 
 // keepStuck has the cluster keep the lines that wait, and returns the ids of the messages that need no longer stay with the broker.
 func (p *Poster) keepStuck(ctx context.Context, cause string) (kept []uint16, _ error) {
+	if destination, err := p.destination(ctx, false); err != nil {
+		return nil, err
+	} else if destination.KeepsBriefly {
+		p.stuckAt = time.Now()
+		p.log.Warn("lines that hold up others stay with the broker, since the cluster would soon expire them; "+
+			"give rejected_readings and rejected_text_readings a retention of 30 days or more", "cause", cause)
+		return nil, nil
+	}
 	waiting := &p.Waiting
 	s := p.newSaving(waiting)
 	for _, entry := range waiting.EntriesOf(Span{waiting.keptWhole(), len(waiting.Lines)}) {

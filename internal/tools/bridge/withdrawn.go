@@ -14,7 +14,7 @@ var errWithdrawn = errors.New("some of the messages have passed to another reade
 
 func (p *Poster) checkHeld(ctx context.Context) (err error) {
 	if p.Confirm != nil && len(p.sending) > 0 {
-		err = p.Confirm(ctx)
+		err = p.Confirm(ctx, p.stamp, p.sending)
 	}
 	if slices.ContainsFunc(p.sending, Delivery.isWithdrawn) {
 		return errWithdrawn

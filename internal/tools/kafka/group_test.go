@@ -164,7 +164,8 @@ func TestAPartitionsFormerOwnerBringsNoReadingBack(t *testing.T) {
 	r.rows("TRUNCATE readings")
 	g.isShut.Store(false)
 	r.awaitCommitted(4)
-	r.expect("SELECT count(*)::text FROM readings", "1")
+	// For all that it knows, the record of the partition that it has kept was saved and truncated too.
+	r.expect("SELECT concat((SELECT count(*) FROM readings), ' ', (SELECT count(*) FROM rejected_readings))", "0 1")
 }
 
 func TestAMemberPostsNothingUnlessTheBrokerStillCountsIt(t *testing.T) {

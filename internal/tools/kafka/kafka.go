@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/tools/bridge"
+	"shoal/internal/values/topology"
 )
 
 // Config is what to consume, and where to save it.
@@ -110,7 +111,13 @@ func (c *consumer) join() (err error) {
 	c.client, err = kgo.NewClient(slices.Concat(c.login, c.fetching(), c.sources.subscription(), c.offsets.options(), []kgo.Opt{
 		kgo.ConsumerGroup(c.Group), kgo.SessionTimeout(sessionTimeout), kgo.MetadataMaxAge(findTopicsEvery),
 	})...)
-	c.poster.Confirm = (&membership{client: c.client, group: c.Group}).confirm
+	member := membership{client: c.client, group: c.Group}
+	c.poster.Confirm = func(ctx context.Context, now topology.Stamp, sending []bridge.Delivery) error {
+		if err := c.offsets.announce(ctx, c.client, now, sending); err != nil {
+			return err
+		}
+		return member.confirm(ctx)
+	}
 	return err
 }
 

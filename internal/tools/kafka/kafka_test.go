@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -110,11 +111,17 @@ func TestDeferredLinesHoldBackTheCommitAndNoOtherReading(t *testing.T) {
 	r.expect(everything, "p/l/d a 1 2", "q/l/d a 0 1")
 }
 
-// commitLoss returns a switch that makes the brokers drop commits, which leaves what a kill would.
+// commitLoss returns a switch that makes the brokers drop the commits that move an offset, which leaves what a kill would.
 func (r *rig) commitLoss() *atomic.Bool {
 	var losesCommits atomic.Bool
+	offsets := map[int32]int64{0: r.committed()}
 	r.brokers.ControlKey(kmsg.OffsetCommit.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
-		if !losesCommits.Load() {
+		partitions := request.(*kmsg.OffsetCommitRequest).Topics[0].Partitions
+		moves := func(p kmsg.OffsetCommitRequestTopicPartition) bool { return p.Offset != offsets[p.Partition] }
+		if !losesCommits.Load() || !slices.ContainsFunc(partitions, moves) {
+			for _, p := range partitions {
+				offsets[p.Partition] = p.Offset
+			}
 			return nil, nil, false
 		}
 		r.brokers.KeepControl()

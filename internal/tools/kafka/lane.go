@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"shoal/internal/tools/bridge"
+	"shoal/internal/values/topology"
 )
 
 // lane decodes its share of the records, beside the other lanes. To the cluster's claims, it is a member by itself.
@@ -60,7 +61,7 @@ func (l *lane) decodeAll(ctx context.Context) error {
 		l.reset()
 		for _, record := range l.records {
 			l.decode(record)
-			l.deliver(record.partition)
+			l.deliver(record.partition, record.partition.inherited.at(record.Offset))
 		}
 		if len(l.records) == 0 {
 			return nil
@@ -74,14 +75,14 @@ func (l *lane) decodeAll(ctx context.Context) error {
 }
 
 // deliver says that the lines since the last delivery are a partition's. A commit stands for all of them.
-func (l *lane) deliver(p *partition) {
+func (l *lane) deliver(p *partition, heldSince topology.Stamp) {
 	all, from := l.out.Deliveries, 0
 	if n := len(all); n > 0 && all[n-1].Withdrawn == &p.withdrawn {
-		all, from = all[:n-1], all[n-1].From
+		all, from, heldSince = all[:n-1], all[n-1].From, all[n-1].HeldSince
 	} else if n > 0 {
 		from = all[n-1].To
 	}
-	l.out.Deliveries = append(all, bridge.Delivery{Span: bridge.Span{From: from, To: len(l.out.Lines)}, IsKept: true, Withdrawn: &p.withdrawn})
+	l.out.Deliveries = append(all, bridge.Delivery{Span: bridge.Span{From: from, To: len(l.out.Lines)}, IsKept: true, HeldSince: heldSince, Withdrawn: &p.withdrawn})
 }
 
 func (l *lane) decode(a *arrival) {

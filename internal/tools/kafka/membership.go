@@ -21,7 +21,7 @@ type membership struct {
 	askedAt time.Time
 }
 
-// confirm is bridge.Poster.Confirm.
+// confirm fails unless it has.
 func (m *membership) confirm(ctx context.Context) error {
 	if time.Since(m.askedAt) > confirmedFor {
 		request, sent := kmsg.NewPtrHeartbeatRequest(), time.Now()

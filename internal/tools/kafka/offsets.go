@@ -20,6 +20,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/tools/bridge"
+	"shoal/internal/values/topology"
 )
 
 const (
@@ -45,9 +46,13 @@ type partition struct {
 	places places
 	unread unread
 	// unsure belongs to the reader as well. It has the times that may depend on records which the broker has deleted.
-	unsure scan.Window
+	unsure    scan.Window
+	inherited inheritance
+	// proof is that of the commit at which it resumed.
+	proof string
 	// saved and committed are under the lock of offsets.
 	saved, committed position
+	tries            tries
 	// withdrawn is set once it is no longer assigned.
 	withdrawn atomic.Bool
 }
@@ -60,14 +65,24 @@ type position struct {
 	epoch  int32
 	// root is where a member that resumes there starts to look back.
 	root int64
+	// inherited and tried, unless they are 0, are the stamps since which former owners and this one may have saved later records.
+	inherited, tried topology.Stamp
 }
 
-// rootLabel precedes the root, with which a commit's metadata ends.
-const rootLabel = "; root "
+// A commit's metadata has a proof, perhaps heldLabel and a stamp, and then rootLabel and the root.
+const heldLabel, rootLabel = "; held ", "; root "
 
-// resume starts it at a commit, and returns the proof that this has.
-func (p *partition) resume(offset int64, metadata string) (proof string) {
-	proof, spelled, _ := strings.Cut(metadata, rootLabel)
+// metadata spells that of its commit. A member that has not proved its own flags leaves the proof as it was.
+func (p position) metadata(proof string) string {
+	if proof = cmp.Or(proof, p.proof); p.inherited != 0 || p.tried != 0 {
+		proof = fmt.Sprint(proof, heldLabel, uint64(cmp.Or(p.inherited, p.tried)))
+	}
+	return fmt.Sprint(proof, rootLabel, p.root)
+}
+
+// resume starts it at a commit.
+func (p *partition) resume(offset int64, metadata string) {
+	head, spelled, _ := strings.Cut(metadata, rootLabel)
 	root, err := strconv.ParseInt(spelled, 10, 64)
 	if err != nil || root < 0 || root > offset {
 		root = max(offset-farthest, 0)
@@ -75,7 +90,16 @@ func (p *partition) resume(offset int64, metadata string) (proof string) {
 	if p.next, p.unread = offset, (unread{root, offset}); root < offset {
 		p.places.noteRoot(offset-1, root)
 	}
-	return proof
+	p.proof, spelled, _ = strings.Cut(head, heldLabel)
+	if since, err := strconv.ParseUint(spelled, 10, 64); err == nil {
+		p.inherited.since = topology.Stamp(since)
+	}
+}
+
+// startAt says where it stands, which takes no commit.
+func (p *partition) startAt(offset int64, epoch int32, root int64) {
+	p.saved = position{partition: p, offset: offset, epoch: epoch, root: root, inherited: p.inherited.at(offset)}
+	p.committed = p.saved
 }
 
 // latest keeps the last of each partition's positions.
@@ -112,7 +136,7 @@ func (o *offsets) options() []kgo.Opt {
 			}
 		}),
 		kgo.OnPartitionsRevoked(func(ctx context.Context, client *kgo.Client, revoked map[string][]int32) {
-			o.commit(ctx, client)
+			o.commit(ctx, client, 0)
 			if o.drop(revoked) {
 				waiting, stop := context.WithTimeout(ctx, sessionTimeout)
 				defer stop()
@@ -124,30 +148,42 @@ func (o *offsets) options() []kgo.Opt {
 }
 
 // resume starts some partitions at what was committed for them.
-func (o *offsets) resume(_ context.Context, _ *kgo.Client, fetched *kmsg.OffsetFetchResponse) error {
-	o.mu.Lock()
-	defer o.mu.Unlock()
+func (o *offsets) resume(ctx context.Context, client *kgo.Client, fetched *kmsg.OffsetFetchResponse) error {
+	var resumed []*partition
+	var epochs []int32
 	for _, topic := range fetched.Topics {
 		for _, committed := range topic.Partitions {
 			p := &partition{partitionID: partitionID{topic.Topic, committed.Partition}}
-			if p.resume(committed.Offset, *cmp.Or(committed.Metadata, new(string))) == o.proof {
+			if p.resume(committed.Offset, *cmp.Or(committed.Metadata, new(string))); p.proof == o.proof {
 				o.poster.Prove()
 			}
-			o.assigned[p.partitionID] = p
+			resumed, epochs = append(resumed, p), append(epochs, committed.LeaderEpoch)
+		}
+	}
+	findEnds(ctx, client, resumed)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for i, p := range resumed {
+		if o.assigned[p.partitionID] = p; p.next >= 0 {
+			p.startAt(p.next, epochs[i], p.unread.from)
 		}
 	}
 	return nil
 }
 
-// partition returns one of which records have just been polled.
-func (o *offsets) partition(topic string, number int32) *partition {
+// partition returns one of which records have just been polled, from an offset on.
+func (o *offsets) partition(topic string, number int32, first int64) *partition {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	id := partitionID{topic, number}
 	if o.assigned[id] == nil {
 		o.assigned[id] = &partition{partitionID: id, next: -1}
 	}
-	return o.assigned[id]
+	p := o.assigned[id]
+	if p.next < 0 {
+		p.startAt(first, -1, first)
+	}
+	return p
 }
 
 // drop forgets some partitions, and reports whether it had any. What is not committed of them is their next owner's to save.
@@ -192,7 +228,7 @@ func (o *offsets) noteSaved(positions []position, waiting []bridge.Delivery) (he
 		if isWaiting[&p.withdrawn] {
 			held = append(held, p)
 		} else {
-			p.saved = p
+			p.advance(p)
 		}
 	}
 	return held
@@ -200,15 +236,15 @@ func (o *offsets) noteSaved(positions []position, waiting []bridge.Delivery) (he
 
 func (o *offsets) keepCommitting(ctx context.Context, client *kgo.Client) {
 	for ; ctx.Err() == nil; bridge.Pause(ctx, commitEvery) {
-		o.commit(ctx, client)
+		o.commit(ctx, client, triesLinger)
 	}
 }
 
-func (o *offsets) due() (due []position) {
+func (o *offsets) due(linger time.Duration) (due []position) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, p := range o.assigned {
-		if p.saved != p.committed {
+		if p.retire(linger); p.saved != p.committed {
 			due = append(due, p.saved)
 		}
 	}
@@ -216,12 +252,12 @@ func (o *offsets) due() (due []position) {
 }
 
 // commit leaves what fails for the next.
-func (o *offsets) commit(ctx context.Context, client *kgo.Client) {
+func (o *offsets) commit(ctx context.Context, client *kgo.Client, linger time.Duration) {
 	o.committing.Lock()
 	defer o.committing.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	for some := range slices.Chunk(o.due(), mostCommitted) {
+	for some := range slices.Chunk(o.due(linger), mostCommitted) {
 		o.commitSome(ctx, client, some)
 	}
 }
@@ -241,7 +277,7 @@ func (o *offsets) commitSome(ctx context.Context, client *kgo.Client, some []pos
 	ctx = kgo.PreCommitFnContext(ctx, func(request *kmsg.OffsetCommitRequest) error {
 		for _, topic := range request.Topics {
 			for i, each := range topic.Partitions {
-				topic.Partitions[i].Metadata = new(fmt.Sprint(proof, rootLabel, due[partitionID{topic.Topic, each.Partition}].root))
+				topic.Partitions[i].Metadata = new(due[partitionID{topic.Topic, each.Partition}].metadata(proof))
 			}
 		}
 		return nil

@@ -98,7 +98,8 @@ func (r *reader) poll(ctx context.Context, polled []arrival) (_ []arrival, refus
 			return
 		}
 		r.hasWorked = true
-		p := r.offsets.partition(fetched.Topic, fetched.Partition)
+		p := r.offsets.partition(fetched.Topic, fetched.Partition, fetched.Records[0].Offset)
+		p.inherited.until = min(p.inherited.until, fetched.HighWatermark)
 		p.noteDeleted(p.next, &fetched.FetchPartition)
 		r.noteGap(p, min(fetched.LogStartOffset, fetched.Records[0].Offset))
 		p.next = fetched.Records[len(fetched.Records)-1].Offset + 1
@@ -188,7 +189,8 @@ func (r *reader) place(decoded []arrival) (reached []position) {
 			r.laneOf(a).place(a)
 		}
 		if i == len(decoded)-1 || decoded[i+1].partition != a.partition {
-			reached = append(reached, position{a.partition, a.Offset + 1, a.LeaderEpoch, a.partition.places.rootOf(a.Offset + 1)})
+			p, next := a.partition, a.Offset+1
+			reached = append(reached, position{partition: p, offset: next, epoch: a.LeaderEpoch, root: p.places.rootOf(next), inherited: p.inherited.at(next)})
 		}
 	}
 	return reached

@@ -15,6 +15,12 @@ import (
 // Each try of a post has a fresh deadline, whoever has the session by then.
 func TestASessionsFormerHolderBringsNoReadingBack(t *testing.T) {
 	tier.Long(t)
+	for _, removal := range []string{"DELETE FROM readings", "TRUNCATE readings"} {
+		t.Run(removal, func(t *testing.T) { testFormerHolder(t, removal) })
+	}
+}
+
+func testFormerHolder(t *testing.T, removal string) {
 	r := newRig(t, "line", "#")
 	r.config.ClientID = "shared"
 	direct := r.config
@@ -46,7 +52,7 @@ func TestASessionsFormerHolderBringsNoReadingBack(t *testing.T) {
 	r.mustStart()
 	r.await("SELECT count(*)::text FROM readings", "1")
 	_, _ = r.stop()
-	r.cluster.Await(0, "", "DELETE FROM readings")
+	r.cluster.Await(0, "", removal)
 
 	// The former holder takes this only once it is done with the first.
 	isOpen.Store(true)

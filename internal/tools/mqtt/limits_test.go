@@ -78,6 +78,10 @@ func TestLinesThatFillAWindowAreKeptOnceAndStillSavedWhenTheyCanBe(t *testing.T)
 	expect(save("p", 100), 100)
 	expect(save("q", 1, 2, 3, 4, 5, 6, 7, 8, 9, 10))
 	r.s.poster.MostStuck = time.Nanosecond
+	// They stay with the broker while the cluster would soon expire them.
+	r.rows("ALTER TABLE readings SET (retention = '29 days')")
+	expect(save("q"))
+	r.rows("ALTER TABLE readings RESET (retention)")
 	expect(save("q"), 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
 	expect(save("q", 11), 11)
 	r.await(keptLines, "11")

@@ -109,7 +109,10 @@ func (q *queue) add(m *message) bool {
 		// Its lines that have a time of their own are those of the other message.
 		b.KeepOnly(from, m.arrived)
 	}
-	d := bridge.Delivery{Span: bridge.Span{From: from, To: len(b.Lines)}, PacketID: m.packetID, IsOwed: m.packetID != 0, IsResent: m.isResent}
+	d := bridge.Delivery{Span: bridge.Span{From: from, To: len(b.Lines)}, PacketID: m.packetID, IsOwed: m.packetID != 0}
+	if m.isResent {
+		d.HeldSince = bridge.AnyStamp
+	}
 	// Retained values with no time are refused whatever the flags, and there may be more of them than the window has room for.
 	d.IsKept = d.IsOwed && !m.lacksOnlyTime
 	if mayBeSaved || m.countsFromArrival && novelty != isNew {

@@ -137,6 +137,8 @@ type Table struct {
 	Readers      Readers          `json:",omitempty"`
 	Feed         Feed             `json:",omitzero"`
 	Rules        Rules            `json:",omitzero"`
+	// Emptied needs cluster version 8.
+	Emptied Emptying `json:",omitzero"`
 	// Formers has the newest, oldest first. It needs cluster version 8, and is replaced, not changed.
 	Formers []Former `json:",omitempty"`
 	// Owed has the statements of the rules that its restore is yet to make. It needs cluster version 8, and is replaced, not changed.

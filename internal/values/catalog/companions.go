@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
 
@@ -97,6 +98,20 @@ func (c *Catalog) Empty(table *Table) {
 		c.Restoring = append(slices.Clip(c.Restoring), id)
 	}
 	c.EmptyIndexes(table)
+}
+
+// Emptying is what the TRUNCATEs of a series table have taken: readings that were saved by Stamp, with times up to Through in Unix microseconds.
+type Emptying struct {
+	Stamp   topology.Stamp
+	Through int64
+}
+
+// And returns the Emptying that covers a later one too.
+func (e Emptying) And(later Emptying) Emptying {
+	if e.Stamp == 0 {
+		return later
+	}
+	return Emptying{max(e.Stamp, later.Stamp), max(e.Through, later.Through)}
 }
 
 // LateReadings returns the table's option of that name.

@@ -1,0 +1,61 @@
+package router_test
+
+import (
+	"fmt"
+	"testing"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/storage/command"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// saves writes a reading of the sensor a, as a post that may be a copy, and reports whether that was taken.
+func (r *rivalry) saves(device string, at int64, options backend.WriteOptions) bool {
+	r.t.Helper()
+	now := r.snapshot()
+	options.Undated = now.Now
+	reading := backend.Reading{Device: keys.Device("p", "l", device), Table: now.Catalog.Tables["readings"].ID, Sensor: "a", Time: at, Value: 7}
+	rejections, err := r.WriteReadings(r.t.Context(), []backend.Reading{reading}, options)
+	r.expectCode(err, "")
+	return len(rejections) == 0
+}
+
+func TestTheBarOfADeletionEndsAfterTenMinutes(t *testing.T) {
+	const tenMinutes topology.Stamp = 600_000
+	r := newRivalry(t)
+	run(t, r.rival, "ALTER TABLE readings RESET (late_readings)")
+	before := r.snapshot().Stamp
+	run(t, r.rival, "DELETE FROM readings")
+	after := r.snapshot().Stamp
+	if command.DeletedFor != tenMinutes || r.saves("d", 0, backend.WriteOptions{Since: before + tenMinutes}) {
+		t.Error("the reading is back within ten minutes")
+	}
+	if r.saves("d", 0, backend.WriteOptions{Since: after + 10*tenMinutes, HeldSince: before}) {
+		t.Error("a reading that was held for longer is back")
+	}
+	if !r.saves("d", 0, backend.WriteOptions{Since: after + tenMinutes}) {
+		t.Error("its time is still barred after ten minutes")
+	}
+}
+
+func TestAHeldReadingThatWasTruncatedStaysAway(t *testing.T) {
+	const newest = 5_000_000
+	for name, removal := range map[string][]string{
+		"alone":            {"TRUNCATE readings"},
+		"twice":            {"TRUNCATE readings", correction("a", 1), "TRUNCATE readings", "TRUNCATE readings"},
+		"deleted first":    {"DELETE FROM readings", "TRUNCATE readings"},
+		"in a transaction": {"BEGIN; TRUNCATE readings; TRUNCATE readings; ALTER TABLE readings SET (retention = '100 years'); COMMIT"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRivalry(t)
+			held := backend.WriteOptions{HeldSince: r.snapshot().Stamp}
+			r.saves("e", newest, held)
+			run(t, r.rival, removal...)
+			got := fmt.Sprint(r.saves("e", newest, held), r.saves("e", newest+1, held), r.saves("f", newest, backend.WriteOptions{HeldSince: r.snapshot().Stamp + 1}))
+			if want := "false true true"; got != want {
+				t.Errorf("the copy, a newer reading and one that was first sent afterwards are saved: %s, want %s", got, want)
+			}
+		})
+	}
+}
