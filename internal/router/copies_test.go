@@ -5,7 +5,11 @@ import (
 	"testing"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/router/deadline"
+	"shoal/internal/router/sched"
 	"shoal/internal/storage/command"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -56,6 +60,59 @@ func TestAHeldReadingThatWasTruncatedStaysAway(t *testing.T) {
 			if want := "false true true"; got != want {
 				t.Errorf("the copy, a newer reading and one that was first sent afterwards are saved: %s, want %s", got, want)
 			}
+		})
+	}
+}
+
+// stallingSender is there at the first look, and has left when its node goes on, at some later stamp.
+type stallingSender struct {
+	stall   func()
+	hasLeft bool
+}
+
+func (s *stallingSender) Gone() bool {
+	if s.hasLeft {
+		return true
+	}
+	s.stall()
+	s.hasLeft = true
+	return false
+}
+
+// awaitStamp returns once the readings have been seen after a stamp.
+func (r *rivalry) awaitStamp(stamp topology.Stamp) {
+	r.cluster.Await(0, "t", fmt.Sprintf("SELECT shoal.stamp() > %d", stamp))
+	r.expect("a=0 b=0 t=0")
+}
+
+func TestADeleteThatWasGivenUpAfterItsScanDeletesNothing(t *testing.T) {
+	r := newRivalry(t)
+	deadline := r.snapshot().Stamp + 1000
+	r.session.Must(fmt.Sprintf("SELECT shoal.set_deadline(%d)", deadline))
+	r.beforeChange = func() { r.awaitStamp(deadline) }
+	if _, err := r.session.Run("DELETE FROM readings"); err == nil {
+		t.Error("it went ahead")
+	}
+	r.expect("a=0 b=0 t=0")
+}
+
+func TestADeleteWhoseNodeStandsStillAfterItsLastCheckDeletesNothing(t *testing.T) {
+	tier.Long(t)
+	for name, lasts := range map[string]topology.Stamp{"its deadline": 1000, "its connection": 5000} {
+		t.Run(name, func(t *testing.T) {
+			r := newRivalry(t)
+			now := r.snapshot()
+			by := backend.Author{Sender: &stallingSender{stall: func() { r.awaitStamp(r.snapshot().Stamp + lasts) }}}
+			if name == "its deadline" {
+				by.Deadline = backend.Deadline(now.Stamp + lasts)
+			}
+			doomed := []backend.Deletion{{Device: keys.Device("p", "l", "d"), Sensor: "a", Windows: []scan.Window{{To: 10}}}}
+			// Being large, it outlasts the stall.
+			ctx := deadline.WithArrival(t.Context(), sched.New(), true)
+			if err := r.DeleteReadings(ctx, now, now.Catalog.Tables["readings"].ID, doomed, by); err == nil {
+				t.Error("it went ahead")
+			}
+			r.expect("a=0 b=0 t=0")
 		})
 	}
 }

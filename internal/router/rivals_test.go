@@ -33,6 +33,7 @@ type rivalry struct {
 	session                   *sqltest.Session
 	rival                     *pgx.Conn
 	meanwhile, beforeBackfill []string
+	beforeChange              func()
 	// mayReject lets the rival have a reading rejected.
 	mayReject bool
 }
@@ -76,6 +77,9 @@ func (r *rivalry) expectCode(err error, code sqlstate.Code) {
 }
 
 func (r *rivalry) interrupt() {
+	if r.beforeChange != nil {
+		r.beforeChange()
+	}
 	for _, statement := range r.meanwhile {
 		if _, err := r.rival.Exec(r.t.Context(), statement); err != nil && (!r.mayReject || !strings.Contains(err.Error(), "1 rejected")) {
 			r.t.Fatalf("%s: %v", statement, err)

@@ -97,8 +97,11 @@ func (s *Session) claims() (all []backend.Claim) {
 	return all
 }
 
-// checkAdvisory fails, once, if the session's node could not renew one of its locks, which another may then have taken.
+// checkAdvisory fails if the session's node could not renew one of its locks, which another may then have taken. It does so until that transaction ends.
 func (s *Session) checkAdvisory() error {
+	if s.transaction.lostLock != nil || len(s.advisory) == 0 {
+		return s.transaction.lostLock
+	}
 	err := backend.Author{Claims: s.claims()}.CheckClaims(s.newestCatalog())
 	s.noteForAdvisory(err)
 	return err
@@ -109,7 +112,10 @@ func (s *Session) noteForAdvisory(err error) {
 	if err == nil || len(s.advisory) == 0 {
 		return
 	}
-	lost, _ := errors.AsType[backend.ClaimLostError](err)
+	lost, isLost := errors.AsType[backend.ClaimLostError](err)
+	if isLost && s.transaction.explicit {
+		s.transaction.lostLock = lost
+	}
 	s.releaseAdvisory(0, func(lock *advisoryLock) {
 		if sqlstate.Is(err, sqlstate.OutcomeUnknown) {
 			lock.NoteDoubt()

@@ -57,6 +57,21 @@ func TestATransactionThatOnlyReadsIsToldOfItsLostLock(t *testing.T) {
 	}
 }
 
+func TestNoSavepointRevivesATransactionThatHasLostItsLock(t *testing.T) {
+	for _, next := range []string{"COMMIT", "RELEASE one", "SELECT 1"} {
+		for _, work := range []string{"INSERT INTO t VALUES (7, 7)", "TABLE t"} {
+			c, s, _ := givenUpSession(t)
+			s.Must("BEGIN; SELECT pg_advisory_xact_lock(1); " + work + "; SAVEPOINT one")
+			lapse(t, c)
+			expectFailure(t, s, "TABLE t", pgerrcode.LockNotAvailable)
+			s.Must("ROLLBACK TO one")
+			expectFailure(t, s, next, pgerrcode.LockNotAvailable)
+			s.Must("ROLLBACK")
+			expect(t, s, "SELECT count(*) FROM t", "1")
+		}
+	}
+}
+
 func TestALimitedUserCannotKeepAnAdvisoryLockFromAnAdmin(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		_, admin, contractor := withContractor(t, "SELECT 1")

@@ -104,7 +104,7 @@ func (c *change) deleteMatches(x *execution, d *deletion) error {
 		d.span, d.sensors = keys.Span{Start: doomed.List[0].Device, End: doomed.List[len(doomed.List)-1].Device.Next()}, len(doomed.List)
 	}
 	x.session.recent = sharedSnapshot{}
-	err := x.config().Writer.DeleteReadings(x.ctx, unhide(x.snapshot, c.Table.ID), c.Table.ID, doomed.List, backend.Author{Named: x.snapshot.Catalog, Claims: x.session.claims()})
+	err := x.config().Writer.DeleteReadings(x.ctx, unhide(x.snapshot, c.Table.ID), c.Table.ID, doomed.List, x.session.author(x.snapshot.Catalog))
 	if left, _ := errors.AsType[backend.CorrectedError](err); err == nil || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
 		count := doomed.ReadingsExcept(left.Devices)
 		x.rows, d.hidden = x.rows+count.Shown, d.hidden+count.Hidden

@@ -384,7 +384,7 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 
 // admit fails if the session has lost what a statement relies on: its client, or an advisory lock.
 func (x *execution) admit(s *statement) error {
-	if len(x.session.advisory) > 0 && !s.endsTransaction {
+	if !s.endsTransaction {
 		if err := x.session.checkAdvisory(); err != nil {
 			return err
 		}

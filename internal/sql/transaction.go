@@ -58,6 +58,8 @@ type transaction struct {
 	sequences sequence.Used
 	// deadline, unless it is nil, takes the place of the session's.
 	deadline *backend.Deadline
+	// lostLock is the error of an advisory lock that has passed on. What was read or written before any savepoint may rest on that.
+	lostLock error
 	// sink is that of its last statement.
 	sink Sink
 	commit.Work
@@ -164,7 +166,7 @@ func (s *Session) commit(ctx context.Context) error {
 			s.rollback()
 			return s.newestCatalog().PlantsOf(s.user, s.isToken).Redact(err)
 		}
-	} else if t.explicit && len(s.advisory) > 0 {
+	} else if t.explicit {
 		if err := s.checkAdvisory(); err != nil {
 			s.rollback()
 			return err

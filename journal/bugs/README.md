@@ -33,6 +33,12 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A feed on a node of 0.6.0 passed over the values of a new column](an-older-nodes-feed-passed-over-a-new-column.md)
 - [A held-back request with no deadline cannot be told from a new one (open)](a-held-back-request-cannot-be-told-from-a-new-one.md)
 
+## Deletions, order and indexes
+
+- [A connector's further try undid a TRUNCATE, and a Kafka member's restart any deletion](a-further-try-undid-a-truncation.md): N1047
+- [Lines that held up others were acknowledged, and expired at once](stuck-lines-expired-at-once.md)
+- [A DELETE outlasted its deadline, and a savepoint an advisory lock](a-delete-outlasted-its-deadline.md): N1043, N1042
+
 ## Definitions and access
 
 - [A commit took back a limit to plants](a-commit-took-back-a-limit.md)

@@ -40,8 +40,10 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, 
 	defer ticket.Leave(0)
 	s := readingStream{writer: w, options: backend.WriteOptions{By: by}, tables: []catalog.TableID{table}}
 	err, corrected := errFlattened, map[keys.Key]bool{}
-	for tries := 0; tries < maxHeldRounds && errors.Is(err, errFlattened); tries++ {
-		err = s.delete(ctx, snapshot, table, doomed, corrected)
+	for tries, looks := 0, 0; tries < maxHeldRounds && looks < maxLooks && (errors.Is(err, errFlattened) || errors.Is(err, errLookRanOut)); tries++ {
+		if err = s.delete(ctx, snapshot, table, doomed, corrected); errors.Is(err, errLookRanOut) {
+			looks++
+		}
 	}
 	switch err = s.blameClaims(err); {
 	case err != nil && (s.highest != 0 || s.doubtful):
@@ -77,7 +79,7 @@ func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, t
 			return err
 		}
 	}
-	work, all := deletions{command.Deletion{Table: table, Checked: snapshot.Stamp}, corrected, s.lease}, 0
+	work, all := deletions{command.Deletion{Table: table, Checked: snapshot.Stamp}, corrected, s}, 0
 	for _, e := range doomed {
 		all += len(e.Windows)
 	}
@@ -100,6 +102,9 @@ func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, t
 	}
 	s.large, s.bulk = large, large
 	ctx = deadline.WithArrival(ctx, w.scheduler, large)
+	if err := s.lookAtSender(ctx); err != nil {
+		return err
+	}
 	return s.log(ctx, &work, snapshot.Stamp, tombstoneSpan(work.Sensors))
 }
 
@@ -266,7 +271,7 @@ func tombstonesIn(sorted []command.SensorTombstones, span keys.Span) []command.S
 type deletions struct {
 	command.Deletion
 	corrected map[keys.Key]bool
-	lease     func() command.Guard
+	stream    *readingStream
 }
 
 func sensorBytes(s *command.SensorTombstones) int {
@@ -299,7 +304,7 @@ func (d *deletions) First(from keys.Key) keys.Key {
 }
 
 func (d *deletions) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
-	part := command.Deletion{Table: d.Table, Sensors: tombstonesIn(d.Sensors, within), Checked: d.Checked, Guard: d.lease()}
+	part := command.Deletion{Table: d.Table, Sensors: tombstonesIn(d.Sensors, within), Checked: d.Checked, Guard: d.stream.whileWanted()}
 	for i, size := 0, 0; i < len(part.Sensors); i++ {
 		if size >= commandBytes/4 && part.Sensors[i].Device != part.Sensors[i-1].Device {
 			part.Sensors = part.Sensors[:i]
@@ -310,14 +315,15 @@ func (d *deletions) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int
 	return part.Encode(dst), tombstoneSpan(part.Sensors), len(part.Sensors)
 }
 
-func (d *deletions) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
+func (d *deletions) Applied(covered keys.Span, result *command.Result, stamp topology.Stamp) error {
 	switch result.Status {
 	case command.Conflicted:
 		return errFlattened
 	case command.Expired:
-		return errLeaseEnded
+		return d.stream.whyExpired(stamp)
 	default:
 	}
+	_ = d.stream.lookAt(stamp) // If it has been given up, the guard stops its further commands.
 	sent := tombstonesIn(d.Sensors, covered)
 	for _, position := range result.Held {
 		d.corrected[sent[position].Device] = true

@@ -37,7 +37,7 @@ func (w *Writer) DeleteGivenUp(ctx context.Context, snapshot backend.Snapshot, t
 	defer ticket.Leave(0)
 	slices.SortStableFunc(sensors, byDevice)
 	s := readingStream{writer: w, large: true, bulk: true}
-	work := deletions{command.Deletion{Table: table, Sensors: sensors, Checked: snapshot.Stamp}, map[keys.Key]bool{}, s.lease}
+	work := deletions{command.Deletion{Table: table, Sensors: sensors, Checked: snapshot.Stamp}, map[keys.Key]bool{}, &s}
 	if err := s.log(deadline.WithArrival(ctx, w.scheduler, true), &work, snapshot.Stamp, tombstoneSpan(sensors)); err != nil {
 		return err
 	} else if len(work.corrected) > 0 {

@@ -62,6 +62,8 @@ type readingStream struct {
 	doubtful bool
 	// since is the stamp after which no DELETE is undone. It is the first batch's, unless the request began at an earlier one.
 	since topology.Stamp
+	// wantedThrough, unless it is 0, is the stamp up to which the last look at its sender holds.
+	wantedThrough topology.Stamp
 	// repeats is set while readings that have been revealed are written again.
 	repeats bool
 	// sinceQueue is set if the last batch was small and had to queue. Finish shares its deadline.
