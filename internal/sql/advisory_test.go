@@ -66,7 +66,9 @@ func TestNoSavepointRevivesATransactionThatHasLostItsLock(t *testing.T) {
 			expectFailure(t, s, "TABLE t", pgerrcode.LockNotAvailable)
 			s.Must("ROLLBACK TO one")
 			expectFailure(t, s, next, pgerrcode.LockNotAvailable)
-			s.Must("ROLLBACK")
+			if next != "COMMIT" {
+				expectFailure(t, s, "COMMIT", pgerrcode.LockNotAvailable)
+			}
 			expect(t, s, "SELECT count(*) FROM t", "1")
 		}
 	}

@@ -221,9 +221,13 @@ func (x *execution) end(node *pg.TransactionStmt) (tag string, err error) {
 		x.warn(pgerrcode.NoActiveSQLTransaction, "there is no transaction in progress")
 	}
 	if s.transaction.failed || node.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK {
+		// A driver may have passed over every error since a savepoint, and would take a silent rollback for a commit.
+		if node.Kind == pg.TransactionStmtKind_TRANS_STMT_COMMIT {
+			err = s.transaction.lostLock
+		}
 		s.abandonPending(backend.Forever)
 		s.rollback()
-		return "ROLLBACK", nil
+		return "ROLLBACK", err
 	}
 	s.transaction.sink = x.sink
 	return "COMMIT", s.commit(x.ctx)
