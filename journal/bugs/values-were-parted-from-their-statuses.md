@@ -47,4 +47,4 @@ Setting both aside would stop every sender of OPC UA at the upgrade. So the valu
 **`INSERT` and `COPY`.** A `COPY` of a table's statuses and then of its values is the documented way to copy it, and is what a restore does. The table may have any status beside a value, even `Bad`, once `shoal.backfill` has saved rejected readings.
 The second statement and the stored rows are then the same as for a value that has nothing to do with that status. Rejecting both would make a faithful copy lose readings, so SQL saves both.
 
-**Tests.** `TestAPostedValueWithAStatusThatNoRuleKnowsIsSetAside`, `TestAValueThatIsOlderThanABadLineIsNotSavedWithoutItsStatus`, `TestPostsThatOverlapPartNoValueFromItsStatus`, `TestAStatusThatIsNotNewerThanItsValuesIsHeld`, `TestWritesThatDifferAboutAStatusAreNotMerged`, `TestALongPostToAFullNodeSavesNoValueWithoutItsStatus`.
+**Tests.** `TestAPostedValueWithAStatusThatNoRuleKnowsIsSetAside`, `TestAValueThatIsOlderThanABadLineIsNotSavedWithoutItsStatus`, `TestPostsThatOverlapPartNoValueFromItsStatus`, `TestAStatusThatIsNotNewerThanItsValuesIsHeld`, `TestOnlyTheReadingsThatDifferAboutAStatusAreLeftOut`, `TestALongPostToAFullNodeSavesNoValueWithoutItsStatus`.

@@ -264,10 +264,7 @@ func (s *readingStream) appendWaves(ctx context.Context, snapshot backend.Snapsh
 			}
 		}
 		job := s.job(&wave, snapshot.Stamp)
-		// A window would pass a lease on to the writes that it merges.
-		if wave.terms.Guard.Latest == 0 {
-			job.Hold = hold
-		}
+		job.Hold = hold
 		if err := s.do(ctx, job, spanOf(wave.readings)); err != nil {
 			return nil, err
 		}

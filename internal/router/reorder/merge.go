@@ -1,19 +1,22 @@
 package reorder
 
 import (
+	"cmp"
 	"slices"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router/protocol"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // merged is one command that has the readings of several.
 type merged struct {
 	request protocol.WriteRequest
 	encoded []byte
-	writes  int
+	// disputed has, for each write, the positions of the readings that are left out.
+	disputed [][]int
 	// origins says where each of its readings came from.
 	origins []origin
 }
@@ -51,28 +54,65 @@ func part(writes []*write, isStrict func(*write) bool) [][]*write {
 	return [][]*write{plain, strict}
 }
 
-// merge takes the strictest of the writes' terms. Of two readings with one time, the one that arrived first is saved.
-func merge(writes []*write) *merged {
-	m, terms := &merged{request: writes[0].request, writes: len(writes)}, writes[0].terms
-	var readings []backend.Reading
-	var origins []origin
-	for i, w := range writes {
-		r := &m.request
-		r.Span = keys.Span{Start: min(r.Span.Start, w.request.Span.Start), End: max(r.Span.End, w.request.Span.End)}
-		r.Generation, r.Floor, terms.Since = min(r.Generation, w.request.Generation), max(r.Floor, w.request.Floor), min(terms.Since, w.terms.Since)
-		terms.Checked, terms.Notes = max(terms.Checked, w.terms.Checked), terms.Notes || w.terms.Notes
-		if own := w.terms.Guard; own.Arrived != 0 && (terms.Guard.Arrived == 0 || own.After < terms.Guard.After) {
-			terms.Guard.After = own.After
+// byLeases returns the writes whose leases, if any, will outlast their command, and then each other one by itself. It could only fail them all.
+func byLeases(writes []*write) (groups [][]*write) {
+	// A floor is at most a window old.
+	const margin topology.Stamp = 3000
+	var floor topology.Stamp
+	for _, w := range writes {
+		floor = max(floor, w.request.Floor)
+	}
+	var lasting []*write
+	for _, w := range writes {
+		if w.terms.Guard.IsPast(floor + margin) {
+			groups = append(groups, []*write{w})
+		} else {
+			lasting = append(lasting, w)
 		}
-		terms.Guard.Arrived = max(terms.Guard.Arrived, w.terms.Guard.Arrived)
+	}
+	if len(lasting) == 0 {
+		return groups
+	}
+	return slices.Insert(groups, 0, lasting)
+}
+
+// strictest returns the terms that satisfy all of some writes.
+func strictest(writes []*write) command.Terms {
+	terms := writes[0].terms
+	for _, w := range writes {
+		terms.Since, terms.Checked, terms.Notes = min(terms.Since, w.terms.Since), max(terms.Checked, w.terms.Checked), terms.Notes || w.terms.Notes
+		guard, own := &terms.Guard, w.terms.Guard
+		if own.Arrived != 0 && (guard.Arrived == 0 || own.After < guard.After) {
+			guard.After = own.After
+		}
+		if guard.Arrived = max(guard.Arrived, own.Arrived); own.Latest != 0 {
+			guard.Latest = min(cmp.Or(guard.Latest, own.Latest), own.Latest)
+		}
 		for _, table := range w.terms.Statuses {
 			if !slices.Contains(terms.Statuses, table) {
 				terms.Statuses = append(slices.Clip(terms.Statuses), table)
 			}
 		}
+	}
+	return terms
+}
+
+// merge makes one command of some writes. Of two readings with one time, the one that arrived first is saved.
+func merge(writes []*write) *merged {
+	m, terms := &merged{request: writes[0].request, disputed: make([][]int, len(writes))}, strictest(writes)
+	said := newStatuses(writes, terms.Statuses)
+	var readings []backend.Reading
+	var origins []origin
+	for i, w := range writes {
+		r := &m.request
+		r.Span = keys.Span{Start: min(r.Span.Start, w.request.Span.Start), End: max(r.Span.End, w.request.Span.End)}
+		r.Generation, r.Floor = min(r.Generation, w.request.Generation), max(r.Floor, w.request.Floor)
+		m.disputed[i] = said.add(w)
 		for position, reading := range w.readings {
-			reading.Line = int32(len(readings))
-			readings, origins = append(readings, reading), append(origins, origin{int32(i), int32(position)})
+			if _, isDisputed := slices.BinarySearch(m.disputed[i], position); !isDisputed {
+				reading.Line = int32(len(readings))
+				readings, origins = append(readings, reading), append(origins, origin{int32(i), int32(position)})
+			}
 		}
 	}
 	slices.SortFunc(readings, func(a, b backend.Reading) int { return backend.CompareReadings(&a, &b) })
@@ -86,15 +126,17 @@ func merge(writes []*write) *merged {
 
 // split returns each write's part of the command's reply.
 func (m *merged) split(reply protocol.WriteReply) []protocol.WriteReply {
-	replies := slices.Repeat([]protocol.WriteReply{reply}, m.writes)
+	replies := slices.Repeat([]protocol.WriteReply{reply}, len(m.disputed))
 	whole, err := command.DecodeResult(reply.Result)
-	if reply.Outcome != protocol.WriteApplied || err != nil || len(whole.Skipped)+len(whole.Refused)+len(whole.Held) == 0 {
+	isWhole := len(whole.Skipped)+len(whole.Refused)+len(whole.Held) == 0 && !slices.ContainsFunc(m.disputed, func(own []int) bool { return len(own) > 0 })
+	if reply.Outcome != protocol.WriteApplied || err != nil || isWhole {
 		return replies
 	}
 	skipped, refused, held := m.byWrite(whole.Skipped), m.byWrite(whole.Refused), m.byWrite(whole.Held)
 	for i := range replies {
 		own := whole
-		own.Skipped, own.Refused, own.Held = skipped[i], refused[i], held[i]
+		own.Skipped, own.Refused, own.Held = skipped[i], refused[i], append(held[i], m.disputed[i]...)
+		slices.Sort(own.Held)
 		replies[i].Result = own.Encode()
 	}
 	return replies
@@ -102,7 +144,7 @@ func (m *merged) split(reply protocol.WriteReply) []protocol.WriteReply {
 
 // byWrite turns positions in the command into positions in its writes.
 func (m *merged) byWrite(positions []int) [][]int {
-	lists := make([][]int, m.writes)
+	lists := make([][]int, len(m.disputed))
 	for _, position := range positions {
 		from := m.origins[position]
 		lists[from.write] = append(lists[from.write], int(from.position))

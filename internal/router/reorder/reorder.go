@@ -142,9 +142,9 @@ func (b *Buffer) release(writes []*write) {
 	if len(writes) == 0 {
 		return
 	}
-	for _, alike := range byTerms(writes) {
-		for _, agreeing := range byStatuses(alike) {
-			b.save(agreeing)
+	for _, leased := range byLeases(writes) {
+		for _, alike := range byTerms(leased) {
+			b.save(alike)
 		}
 	}
 }

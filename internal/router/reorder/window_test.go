@@ -1,14 +1,17 @@
 package reorder
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"testing"
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/router/protocol"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 func held(t *testing.T, due time.Duration, readings ...backend.Reading) *write {
@@ -73,7 +76,7 @@ func TestAnUndatedWriteBarsNoDeletedTimesOfAnothersSensors(t *testing.T) {
 	}
 }
 
-func TestWritesThatDifferAboutAStatusAreNotMerged(t *testing.T) {
+func TestOnlyTheReadingsThatDifferAboutAStatusAreLeftOut(t *testing.T) {
 	device := keys.Device("p", "l", "d")
 	line := func(at int64, hasValue bool, status string) *write {
 		var readings []backend.Reading
@@ -88,7 +91,29 @@ func TestWritesThatDifferAboutAStatusAreNotMerged(t *testing.T) {
 		return w
 	}
 	bad, bare, good, later, repeat := line(1, false, "Bad"), line(1, true, ""), line(1, true, "Good"), line(2, true, "Good"), line(2, true, "Good")
-	if got := byStatuses([]*write{bad, bare, later, good, repeat}); !reflect.DeepEqual(got, [][]*write{{bad, later, repeat}, {bare}, {good}}) {
-		t.Errorf("they form the groups %v", got)
+	wide := held(t, 0, backend.Reading{Device: device, Table: 1, Sensor: "m", Time: 1}, backend.Reading{Device: device, Table: 1, Sensor: "n", Time: 2},
+		backend.Reading{Device: device, Table: 3, Sensor: "n", Time: 1})
+	wide.terms.Statuses = []command.StatusTable{{Values: 1, Statuses: 2}, {Values: 3, Statuses: 4}}
+	m := merge([]*write{bad, bare, later, good, repeat, wide})
+	var got [][]int
+	for _, reply := range m.split(protocol.WriteReply{Outcome: protocol.WriteApplied, Result: new(command.Result).Encode()}) {
+		result, _ := command.DecodeResult(reply.Result)
+		got = append(got, result.Held)
+	}
+	if fmt.Sprint(got) != "[[] [0] [] [0 1] [] [1]]" || m.request.Count != 7 {
+		t.Errorf("%d readings are merged, and %v are held", m.request.Count, got)
+	}
+}
+
+func TestAWriteUnderALeaseIsMergedUnlessThatIsAboutToEnd(t *testing.T) {
+	leased := func(through topology.Stamp) *write {
+		w := held(t, 0, backend.Reading{Device: keys.Device("p", "l", "d"), Sensor: "n", Time: 1})
+		w.request.Floor, w.terms.Guard.Latest = 10_000, through
+		return w
+	}
+	plain, ending, long, short := leased(0), leased(10_500), leased(18_000), leased(15_000)
+	groups := byLeases([]*write{ending, plain, long, short})
+	if !reflect.DeepEqual(groups, [][]*write{{plain, long, short}, {ending}}) || strictest(groups[0]).Guard.Latest != 15_000 {
+		t.Errorf("they form the groups %v", groups)
 	}
 }
