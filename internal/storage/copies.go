@@ -3,6 +3,7 @@ package storage
 import (
 	"time"
 
+	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -24,19 +25,16 @@ func (a *appender) idOf(s correctedSensor, time int64) readingID {
 }
 
 // findCopies lists those of the current run's readings after a time that may be copies of deleted ones.
-func (a *appender) findCopies(s correctedSensor, stamp topology.Stamp, after int64) {
-	arrived := a.envelope.Guard.Arrived
-	if arrived == 0 || s.Deleted <= a.envelope.Guard.After {
+func (a *appender) findCopies(s correctedSensor, after int64) {
+	if a.envelope.Guard.Arrived == 0 || s.Deleted <= a.envelope.Guard.After {
 		return
 	}
-	deletedAt := arrived - int64(stamp-s.Deleted)*time.Millisecond.Microseconds()
 	for _, at := range a.runs.Times {
-		stretch, barred := s.Barred.Covering(at)
+		_, barred := s.Barred.Covering(at)
 		if !barred || at <= after {
 			continue
 		}
-		// Where only the stretch is known, a sensor whose clock was fast must be able to go on.
-		if had, known := a.hadReading(s, at); had || !known && (at <= deletedAt || at == stretch.From || at == stretch.To) {
+		if had, known := a.hadReading(s, at); had || !known {
 			if a.copies == nil {
 				a.copies = map[readingID]bool{}
 			}
@@ -69,4 +67,11 @@ func (a *appender) hadReading(s correctedSensor, at int64) (had, known bool) {
 // isCopy reports whether findCopies has listed one of the current run's readings.
 func (a *appender) isCopy(s correctedSensor, time int64) bool {
 	return len(a.copies) > 0 && a.copies[a.idOf(s, time)]
+}
+
+// needsDeletedTimes reports whether a sensor whose readings are all deleted must stay in memory, since its clock was fast.
+// Without their times, the readings of its mended clock would pass for copies. through is a stamp that has passed.
+func needsDeletedTimes(newest int64, deleted, through topology.Stamp) bool {
+	const sentWithin = 15 * time.Second
+	return time.Since(time.UnixMicro(newest)) < sentWithin && through < deleted+command.DeletedFor
 }

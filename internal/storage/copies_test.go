@@ -3,9 +3,11 @@ package storage
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/topology"
 )
@@ -23,7 +25,7 @@ func TestAWritePastItsGuardAddsNothing(t *testing.T) {
 	}
 }
 
-// Such a range cannot tell the deleted readings' own times, so it goes by their stretch and the time of the deletion.
+// Such a range cannot tell the deleted readings' own times, so it goes by their stretch.
 func TestAnUndatedWriteSkipsWhatMayHaveBeenDeletedJustBefore(t *testing.T) {
 	const deleted = 2
 	for name, each := range map[string]struct {
@@ -33,7 +35,7 @@ func TestAnUndatedWriteSkipsWhatMayHaveBeenDeletedJustBefore(t *testing.T) {
 		skipped []int
 	}{
 		"soon":            {deleted + 1, epoch + 1000*second, 0, []int{0, 1, 2}},
-		"a fast clock":    {deleted + 1, epoch + 5*second, 0, []int{0, 2}},
+		"a fast clock":    {deleted + 1, epoch + 5*second, 0, []int{0, 1, 2}},
 		"with a deadline": {deleted + 1, 0, 0, nil},
 		"held for long":   {deleted + 10*command.DeletedFor, epoch + 10_000*second, deleted - 1, []int{0, 1, 2}},
 		"sent after it":   {deleted + 1, epoch + 1000*second, deleted, nil},
@@ -46,5 +48,17 @@ func TestAnUndatedWriteSkipsWhatMayHaveBeenDeletedJustBefore(t *testing.T) {
 			t.Errorf("%s: the result is %+v", name, got)
 		}
 		expectCount(t, r, each.stamp, epoch, int64(5-len(each.skipped)))
+	}
+}
+
+func TestTheDeletedTimesOfAFastClockStayKnownForTenMinutes(t *testing.T) {
+	const deleted = 2
+	r, ahead := newWhole(t, vfs.NewMem()), time.Now().Add(time.Hour).UnixMicro()
+	appendReadings(r, 1, steady(deviceA, ahead, 3))
+	deleteWindow(r, deleted, sensorA, scan.Window{From: ahead, To: ahead + 10*second})
+	for _, through := range []topology.Stamp{deleted, deleted + command.DeletedFor - 1, deleted + command.DeletedFor} {
+		if isFreed := len(reclaim(t, r, through, through+1)) > 0; isFreed != (through == deleted+command.DeletedFor) {
+			t.Errorf("at %d, the sensor is freed: %t", through, isFreed)
+		}
 	}
 }

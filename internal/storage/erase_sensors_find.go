@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
@@ -135,6 +136,9 @@ func (f *sensorEraser) searchSensor(b *batch, table catalog.TableID, device int,
 		err = f.add(b, table, named, rowBytes)
 	}
 	named.Dictionaries, named.Whole = unused, c.AllDeleted(newest)
+	if named.Whole && needsDeletedTimes(slices.Max(newest), c.Deleted, f.through) {
+		named.Whole, f.found = false, true
+	}
 	if err == nil && (named.Whole || len(unused) > 0 || c.DropExpired(b.view.store.expired.Load().Of(table))) {
 		err = f.add(b, table, named, rowBytes)
 	}

@@ -170,7 +170,7 @@ func (a *appender) isRunHeld(stamp topology.Stamp) (bool, error) {
 		newest = first[0].To
 	}
 	left := a.newestLeft(s)
-	a.findCopies(s, stamp, left)
+	a.findCopies(s, left)
 	if a.envelope.Checked != 0 && times[0] <= left {
 		return true, nil
 	}

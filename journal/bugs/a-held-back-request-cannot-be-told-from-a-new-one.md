@@ -6,7 +6,7 @@
 
 **Why no rule mends both.** Take two runs. In the first, a proxy holds a post, its sender sends it again, that copy is saved and deleted, and the proxy lets the first go. In the second, a post is saved and deleted, and its sender then posts the same lines on purpose.
 The cluster receives the same bytes, on the same connections and at the same moments: a proxy opens its own connection when it pleases, and line protocol has no time of sending. So it does the same in both, and the first needs a refusal where the second needs a save.
-Only the sender can tell them apart, which is what a deadline does. The same holds for SQL. All that is left to choose is for how long to take the first for granted: ten minutes after a `DELETE`, and not at all after `TRUNCATE`, which is how people load a table again.
+Only the sender can tell them apart, which is what a deadline does. The same holds for SQL. All that is left to choose is for how long to take the first for granted: ten minutes after a `DELETE`, and not at all after `TRUNCATE`, which is how people load a table again. [A bar after `TRUNCATE` was built](a-further-try-undid-a-truncation.md), and failed just that.
 
 **Other values.** A post whose values differ from the deleted ones is no copy of them, so the proof does not cover it. Three ways to let it in were worked through against the code, and none was built:
 
