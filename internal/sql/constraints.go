@@ -46,6 +46,7 @@ func (x *execution) keeperWith(env exec.Env, writes *commit.WriteSet) *rules.Kee
 		Charge: func(row []types.Value) (int, error) {
 			return excessOf(row), s.charge(rowBytes + types.RowFootprint(row))
 		},
+		ChargeFound: s.chargeFound,
 	}
 }
 

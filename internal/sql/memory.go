@@ -27,6 +27,9 @@ const (
 
 	// rowBytes is what a changed row costs, besides values.
 	rowBytes = 200
+	// A commit sorts, indexes and stores copies of its changes, which share their texts. So each takes as much again, up to
+	// mostCopiedBytes. That is reserved past a transaction's first uncopiedBytes, whose copies the collector's room holds.
+	mostCopiedBytes, uncopiedBytes = 600, 64 << 20
 	// stepBytes is what it costs to remember a statement, besides its arguments.
 	stepBytes = 1000
 )
@@ -40,7 +43,8 @@ func (s *Session) charge(bytes int) error {
 		err.Hint = "Commit in smaller parts. Outside a transaction block, a load of readings can be of any size."
 		return err
 	}
-	return s.changes.Resize(int64(t.heldBytes))
+	t.copiedBytes = min(t.copiedBytes+min(max(bytes, 0), mostCopiedBytes), max(t.heldBytes-uncopiedBytes, 0))
+	return s.changes.Resize(int64(t.heldBytes + t.copiedBytes))
 }
 
 // chargeFound counts a stored row that a change has met. The change's own cost covers a row of the usual size.

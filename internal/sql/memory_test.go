@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -92,4 +93,32 @@ func TestAViewOfSumsIsNarrowedForAUseThatTestsAComputedColumn(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
+func TestLongTextsAreReadAFewAtATime(t *testing.T) {
+	c := sqltest.New(t)
+	c.Session(t).Must(`INSERT INTO text_readings SELECT 'p', 'l', 'd', 'log', to_timestamp(g), g || repeat('x', 60000) FROM generate_series(1, 1100) g`)
+	withBudget(c, 96<<20)
+	s := c.Session(t)
+	for query, want := range map[string]string{
+		"SELECT count(*), sum(rtrim(value, 'x')::int) FROM (SELECT value FROM text_readings WHERE line = 'l' OFFSET 0) t":          "1100|605550",
+		"SELECT sum(rtrim(value, 'x')::int) FROM (SELECT value FROM text_readings WHERE line = 'l' AND value LIKE '1%' LIMIT 3) t": "22",
+	} {
+		expect(t, s, query, want)
+	}
+}
+
+func TestALargeTransactionReservesWhatItsCommitWillCopy(t *testing.T) {
+	c := sqltest.New(t)
+	withBudget(c, 256<<20)
+	s := c.Session(t)
+	s.Must("CREATE TABLE docs (id int PRIMARY KEY, body text)")
+	// Both are charged about 100 MiB, but long texts are not copied.
+	s.Must("BEGIN")
+	for first := 0; first < 1000; first += 10 {
+		s.Must(fmt.Sprintf("INSERT INTO docs SELECT %d + g, g || repeat('x', 100000) FROM generate_series(1, 10) g", first))
+	}
+	s.Must("ROLLBACK")
+	_, err := s.Run("BEGIN; INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(g), g FROM generate_series(1, 1000000) g")
+	expectCode(t, err, sqlstate.PastLimit)
 }

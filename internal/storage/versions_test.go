@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -177,5 +178,43 @@ func TestATableThatKeepsBeingSoughtIsCached(t *testing.T) {
 	}
 	if lookups < 100 || lookups > 1000 {
 		t.Errorf("the table was cached after %d lookups", lookups)
+	}
+}
+
+func TestManyRangesCostNoMoreSeeksThanADeviceHasRows(t *testing.T) {
+	const span, apart = 20_000, 500
+	r := newWhole(t, vfs.NewMem())
+	var stored []backend.Mutation
+	var ranges []scan.KeyRange
+	var want []int64
+	for i, m := range numberedRows(span) {
+		// The rows are far apart, but for some neighbours. A third of the keys are not asked for.
+		isStored := i%apart == 0 || i/100 == 77
+		if isStored {
+			stored = append(stored, m)
+		}
+		if i%3 == 0 {
+			ranges = append(ranges, scan.KeyRange{From: m.RowKey, End: "0"})
+			continue
+		}
+		if ranges = append(ranges, scan.KeyRange{From: m.RowKey, End: m.RowKey + "\x00"}); isStored {
+			want = append(want, int64(i+1))
+		}
+	}
+	expect(t, r, 1, change(command.Insert, command.Request{}, stored...), command.Done)
+	view := openAt(r, 1)
+	defer view.Close()
+	var got []int64
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	check(t, view.Batches(func(b scan.Batch) error {
+		return b.ScanKeys(scan.RowRead{Table: ordersTable, Columns: scan.AllColumns, Devices: []int32{0}}, ranges, false, func(rows scan.Rows) bool {
+			got = append(got, rows.Columns[0].Ints...)
+			return true
+		})
+	}))
+	// Each seek allocates.
+	if runtime.ReadMemStats(&after); !slices.Equal(got, want) || after.Mallocs-before.Mallocs > span {
+		t.Errorf("%d allocations found %v", after.Mallocs-before.Mallocs, got)
 	}
 }

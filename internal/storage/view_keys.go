@@ -2,9 +2,11 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"slices"
+	"sort"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/rows"
@@ -45,21 +47,49 @@ func (b *batch) ScanKeys(read scan.RowRead, ranges []scan.KeyRange, backward boo
 
 // seekKeys returns the size of the rows that it read.
 func (b *batch) seekKeys(read scan.RowRead, ranges []scan.KeyRange, backward bool, visit func(scan.Rows) bool) (size int, err error) {
+	if isEmpty := func(r scan.KeyRange) bool { return r.From >= r.End }; slices.ContainsFunc(ranges, isEmpty) {
+		ranges = slices.DeleteFunc(slices.Clone(ranges), isEmpty)
+	}
+	var failure error
 	runs := func(yield func(keyRun) bool) {
-		for _, device := range read.Devices {
-			prefix := slices.Clip(b.devicesRun(read.Table, int(device), int(device)+1).from)
-			for _, r := range ranges {
-				if r.From < r.End && !yield(keyRun{append(prefix, r.From...), append(prefix, r.End...)}) {
-					return
-				}
-			}
+		for i, more := 0, true; i < len(read.Devices) && more; i++ {
+			device := int(read.Devices[i])
+			more, failure = b.view.eachRun(slices.Clip(b.devicesRun(read.Table, device, device+1).from), ranges, yield)
 		}
 	}
 	if backward {
-		return b.visitRunsBackward(read, slices.Collect(runs), visit)
+		size, err = b.visitRunsBackward(read, slices.Collect(runs), visit)
+	} else {
+		size, _, err = b.visitRuns(read, runs, visit)
 	}
-	size, _, err = b.visitRuns(read, runs, visit)
-	return size, err
+	return size, cmp.Or(err, failure)
+}
+
+// eachRun yields the keys of one device in some ranges, none of which is empty, and returns false to stop. Many ranges are mostly other devices',
+// so it skips those that lie before the next stored key. It looks for that ever less often while none do.
+func (v *View) eachRun(prefix []byte, ranges []scan.KeyRange, yield func(keyRun) bool) (more bool, _ error) {
+	const fewRanges = 4
+	for pause, blind := 1, 0; len(ranges) > 0; ranges, blind = ranges[1:], blind-1 {
+		if blind <= 0 && len(ranges) > fewRanges {
+			next := scan.AfterKeys
+			err := v.scanChains(append(prefix, ranges[0].From...), append(prefix, ranges[len(ranges)-1].End...), func(key, _ []byte) (bool, error) {
+				next = string(key[len(prefix):])
+				return false, nil
+			})
+			empty := sort.Search(len(ranges), func(i int) bool { return ranges[i].End > next })
+			if ranges = ranges[empty:]; err != nil || len(ranges) == 0 {
+				return err == nil, err
+			}
+			if pause *= 2; empty > 0 {
+				pause = 1
+			}
+			blind = pause
+		}
+		if !yield(keyRun{append(prefix, ranges[0].From...), append(prefix, ranges[0].End...)}) {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // visitRunsBackward reads ever longer stretches from the end, each of them forward.

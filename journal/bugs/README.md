@@ -19,6 +19,11 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A long commit waited twice in one outage](a-long-commit-waited-twice-in-one-outage.md)
 - [A query that looked at a migration was told that its snapshot was lost](a-look-at-a-migration-gave-a-lost-snapshot.md)
 
+## Memory, disks and history
+
+- [Each kind of statement at its limit](each-kind-of-statement-at-its-limit.md)
+- [A query of a silent bucket was refused late](a-silent-bucket-was-refused-late.md): N1002
+
 ## Requests, locks and feeds
 
 - [A statement ran after its client had left](a-statement-ran-after-its-client-had-left.md): M801, K826, O816

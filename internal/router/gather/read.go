@@ -66,8 +66,10 @@ type readJob struct {
 	ticket   admission.Ticket
 	// useInline is absorbInline, bound once.
 	useInline func(*protocol.ReadReply) error
-	verdict   verdict
-	setbacks  []setback
+	// inlineSince is when this node last began to answer on the caller's goroutine.
+	inlineSince time.Duration
+	verdict     verdict
+	setbacks    []setback
 	// transient means that some refusal was not lasting.
 	transient bool
 
@@ -99,7 +101,7 @@ func (j *readJob) ask(ctx context.Context, unasked tiling.SpanSet, now time.Dura
 			j.nodes = append(j.nodes, share.Node)
 		}
 		// What this node can answer at once runs on the caller's goroutine, unless that has more to look after.
-		if share.Ready && !share.Lane.Aside && (!query.Heavy || len(plan.Shares) == 1) {
+		if share.Ready && !share.Lane.Aside && j.verdict.finalAt == 0 && (!query.Heavy || len(plan.Shares) == 1) {
 			inline = share
 		} else {
 			j.sendShare(share)
@@ -112,7 +114,7 @@ func (j *readJob) ask(ctx context.Context, unasked tiling.SpanSet, now time.Dura
 		}
 		return nil
 	}
-	j.again = true
+	j.again, j.inlineSince = true, now
 	j.noteAttempt(now)
 	return j.config.ServeInline(ctx, query, inline.Pieces, j.useInline)
 }
@@ -190,7 +192,8 @@ func (j *readJob) exhaust(span keys.Span, described *topology.Range, full topolo
 
 func (j *readJob) absorbInline(reply *protocol.ReadReply) error {
 	j.counters.localWork.Add(int64(reply.Work))
-	return j.absorb(j.view.Node, j.now(), reply)
+	now := j.now()
+	return j.absorb(j.view.Node, now, now-j.inlineSince-reply.Work, reply)
 }
 
 func (j *readJob) consume(served protocol.Part) error {
@@ -270,8 +273,11 @@ func (j *readJob) answer(answered *call, body []byte) error {
 			j.view.NoteFallbackLate(answered.described, answered.node, answered.heard)
 		}
 	}
-	since := max(answered.sent, answered.heard-j.terms.Effort)
-	if err := j.absorb(answered.node, since, &reply); err != nil || len(reply.Parts) == 0 {
+	since, waited := max(answered.sent, answered.heard-j.terms.Effort), answered.heard-answered.sent-reply.Work
+	if answered.stalled {
+		waited = 0
+	}
+	if err := j.absorb(answered.node, since, waited, &reply); err != nil || len(reply.Parts) == 0 {
 		return err
 	}
 	j.noteServed(answered)
@@ -308,8 +314,8 @@ func isBusy(refused protocol.Refusal) bool {
 	return refused.Lasting != nil && refused.Lasting.Code == sqlstate.Overloaded
 }
 
-// absorb takes what a node made of a request. Its refusals are trouble since the given time.
-func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *protocol.ReadReply) error {
+// absorb takes what a node made of a request, after it had waited so long. Its refusals are trouble since the given time.
+func (j *readJob) absorb(node topology.NodeID, since, waited time.Duration, reply *protocol.ReadReply) error {
 	if j.work += reply.Work; reply.Failure != nil {
 		return reply.Failure
 	}
@@ -355,13 +361,18 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *proto
 			j.asked.Add(refused.Span)
 		}
 		if refused.Lasting != nil && j.tiling.Missing.Contains(refused.Span.Start) {
-			j.verdict.note(node, refused.Span.Start, refused.Lasting)
+			if j.verdict.note(node, refused.Span.Start, refused.Lasting); j.verdict.err == refused.Lasting {
+				j.verdict.noteWait(waited, j.now())
+			}
 		}
 	}
 	return nil
 }
 
 func (j *readJob) overdue(now time.Duration) bool {
+	if j.verdict.isFinal(now) {
+		return true
+	}
 	// A scan may take any time, but only one that its node has confirmed.
 	if c := j.callFor(j.trouble.Start); c != nil && (c.heard > c.sent || now < j.giveUpAt(now)+deadline.Grace) {
 		return false

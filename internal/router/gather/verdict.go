@@ -1,6 +1,9 @@
 package gather
 
 import (
+	"cmp"
+	"time"
+
 	"shoal/internal/router/protocol"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -16,6 +19,8 @@ type verdict struct {
 	seconded bool
 	// exhausted means that no node was left to ask for the key in some round.
 	exhausted bool
+	// finalAt, unless it is 0, is when the read stops waiting for other nodes.
+	finalAt time.Duration
 }
 
 // note takes a lasting refusal. The lowest key is kept, since an ordered read asks for no other.
@@ -27,6 +32,19 @@ func (v *verdict) note(node topology.NodeID, key keys.Key, err *sqlstate.Error) 
 		v.seconded = v.err.Code == err.Code && (v.seconded || node != v.node)
 		v.err, v.node = err, node
 	}
+}
+
+// noteWait takes how long a node has waited before it gave the verdict. One that was long in failing has waited for something
+// that is silent, such as a bucket. Each further node would wait as long for that, so together they get only a moment.
+func (v *verdict) noteWait(waited, now time.Duration) {
+	const longWait, secondOpinion = 3 * time.Second, 750 * time.Millisecond
+	if waited >= longWait && protocol.IsFault(v.err) {
+		v.finalAt = cmp.Or(v.finalAt, now+secondOpinion)
+	}
+}
+
+func (v *verdict) isFinal(now time.Duration) bool {
+	return v.finalAt != 0 && now >= v.finalAt && v.stands()
 }
 
 func (v *verdict) overloaded() bool { return v.err != nil && v.err.Code == sqlstate.Overloaded }

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jackc/pgerrcode"
-
 	"shoal/internal/contract/backend"
 	"shoal/internal/replication/replica"
 	"shoal/internal/storage/command"
@@ -76,9 +74,7 @@ func (srv *Server) lendFor(local *replica.Local, change *command.Change) *sqlsta
 	}) {
 		return nil
 	}
-	refusal := sqlstate.Errorf(pgerrcode.DiskFull, "the disks of nodes %v have no room to keep the old versions of so many rows", short)
-	refusal.Hint = "Change or delete fewer rows at a time. Their room comes back a few minutes later. TRUNCATE and DROP TABLE need none."
-	return refusal
+	return backend.ErrNoLoan(short)
 }
 
 // lendingLess returns the voters that are known to be unable to lend so much.

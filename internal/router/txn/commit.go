@@ -228,6 +228,9 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 		if errors.Is(err, errRestart) && c.request.Deadline == topology.Stamp(c.by.Deadline) {
 			err = cmp.Or(c.by.Deadline.Check(c.floor), err)
 		}
+		if errors.Is(err, errRestart) && c.hasTakenTooLong(ctx) {
+			return 0, errTooSlow(len(c.rows))
+		}
 		if _, lost := errors.AsType[*backend.ConflictError](err); lost || errors.Is(err, errRestart) && !errors.Is(err, errOutlived) {
 			if err := deadline.Of(ctx).Contend(); err != nil {
 				return 0, err
@@ -239,6 +242,17 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 		c.noteRestart()
 	}
 	return 0, sqlstate.Errorf(sqlstate.Conflict, "could not commit, because other transactions kept changing the same rows")
+}
+
+// hasTakenTooLong reports whether a large commit has used up its lifetime with no rival in its way.
+func (c *commit) hasTakenTooLong(ctx context.Context) bool {
+	return c.patient && c.floor >= c.request.Deadline && !backend.TimesheetOf(ctx).Contended.Load()
+}
+
+func errTooSlow(rows int) error {
+	err := sqlstate.Errorf(sqlstate.Overloaded, "the nodes could not store %d changed rows within the 30 s that a commit has, so none was saved", rows)
+	err.Hint = "Change fewer rows at a time. TRUNCATE and DROP TABLE take no time."
+	return err
 }
 
 // log gets commands logged, and raises the floor past them.

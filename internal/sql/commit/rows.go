@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/contract/backend"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/wait"
@@ -44,7 +46,9 @@ func Persist(ctx context.Context, save func(context.Context) error) error {
 		if outage := sqlstate.OutageBehind(err); outage != nil {
 			return outage
 		}
-		if !MayPass(err) || time.Since(began) > persistFor || !wait.Sleep(ctx, pause) {
+		// The work's earlier commits hold memory and the disks' loans for some seconds.
+		awaitsRoom := backend.IsNoLoan(err) || sqlstate.Is(err, pgerrcode.OutOfMemory)
+		if !MayPass(err) && !awaitsRoom || time.Since(began) > persistFor || !wait.Sleep(ctx, pause) {
 			return unseen(ctx, err)
 		}
 	}

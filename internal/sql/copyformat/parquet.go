@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// A row group is held in memory, and ends once its values would take groupBytes unpacked.
+	// A row group is held in memory, and ends once it is charged groupBytes.
 	groupBytes = 32 << 20
 	// pageBytes is the size of each column's page. partBytes of values are passed on together.
 	pageBytes, partBytes = 128 << 10, 256 << 10
@@ -40,8 +40,8 @@ type parquetEncoder struct {
 	// values holds each column's share of the part, and text the bytes of those that have some.
 	values [][]parquet.Value
 	text   []byte
-	// inPart and inGroup count the bytes so far.
-	inPart, inGroup int64
+	// inPart counts the bytes so far.
+	inPart int64
 }
 
 // orderedGroup keeps its fields in the result's order, where a Group sorts them.
@@ -183,7 +183,7 @@ func (e *parquetEncoder) convert(c *catalog.Column, value types.Value) (parquet.
 
 // passOn gives the part to the row group, and sends that if it is full.
 func (e *parquetEncoder) passOn() error {
-	e.inGroup, e.inPart = e.inGroup+e.inPart, 0
+	e.inPart = 0
 	for i, column := range e.writer.ColumnWriters() {
 		if err := e.memory.add(i, valueBytes*int64(len(e.values[i]))); err != nil {
 			return err
@@ -193,10 +193,9 @@ func (e *parquetEncoder) passOn() error {
 		}
 		e.values[i] = e.values[i][:0]
 	}
-	if e.text = e.text[:0]; e.inGroup < groupBytes {
+	if e.text = e.text[:0]; e.memory.groupBytes() < groupBytes {
 		return nil
 	}
-	e.inGroup = 0
 	if err := e.memory.endGroup(); err != nil {
 		return err
 	}

@@ -43,6 +43,14 @@ func (m *parquetMemory) add(column int, bytes int64) error {
 	return m.held.Grow(more)
 }
 
+// groupBytes returns what the row group takes so far.
+func (m *parquetMemory) groupBytes() (bytes int64) {
+	for i := range m.columns {
+		bytes += m.columns[i].bytes
+	}
+	return bytes
+}
+
 // endGroup charges for a row group's part of the footer, which has the least and the greatest value of each column in full.
 func (m *parquetMemory) endGroup() error {
 	var footer int64

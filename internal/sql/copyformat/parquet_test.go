@@ -135,3 +135,13 @@ func TestParquetsIndexBoundsLongTexts(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportOfLongTextsFitsInTheSmallestNode(t *testing.T) {
+	held := memory.New(256<<20).Reserve(memory.Results, "")
+	writer, text := newWriter(t, Parquet, io.Discard, &held, types.Text), strings.Repeat("x", 32<<10)
+	for n := range 2000 {
+		if err := writer.Write([]types.Value{types.NewText(fmt.Sprint(n, text))}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

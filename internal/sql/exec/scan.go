@@ -41,6 +41,9 @@ type seriesScan struct {
 	key          keyColumns
 	sensorColumn plan.Column
 	sensor       *types.Vector
+	// textBytes is what the long texts of those rows take.
+	textBytes int
+	textsHeld account
 }
 
 func (b builder) seriesScan(n plan.Series) *seriesScan {
@@ -171,7 +174,7 @@ func (s *seriesScan) withReadings(candidates []int32) (devices, sensors []int32,
 }
 
 func (s *seriesScan) clear() {
-	s.owners = s.owners[:0]
+	s.owners, s.textBytes = s.owners[:0], 0
 	if s.sensor != nil {
 		s.sensor.Strings = s.sensor.Strings[:0]
 	}
@@ -221,15 +224,31 @@ func (s *seriesScan) take() (rows, error) {
 	return rows{n: len(s.owners)}, s.x.pace(len(s.owners))
 }
 
+// Texts are decoded textStep at a time, and those of over longTextBytes are counted. A batch ends early once they take batchTextBytes.
+const textStep, longTextBytes, batchTextBytes = 64, 256, 1 << 20
+
 // decodeTexts turns the codes that have gathered in a text column's Floats into its last strings.
 func (s *seriesScan) decodeTexts(v *types.Vector, sensor int32) (err error) {
 	owners := s.owners[len(s.owners)-len(v.Floats):]
 	for from, to := 0, 0; from < len(owners) && err == nil; from = to {
-		for to < len(owners) && owners[to] == owners[from] {
+		for to < min(len(owners), from+textStep) && owners[to] == owners[from] {
 			to++
 		}
-		v.Strings, err = s.x.replica.batch.Texts(s.table, int(sensor), owners[from], v.Floats[from:to], v.Strings)
+		known := len(v.Strings)
+		if v.Strings, err = s.x.replica.batch.Texts(s.table, int(sensor), owners[from], v.Floats[from:to], v.Strings); err == nil {
+			err = s.chargeTexts(v.Strings, known)
+		}
 	}
 	v.Floats = v.Floats[:0]
 	return err
+}
+
+// chargeTexts pays for the texts from a position on. A repeat of the one before takes nothing.
+func (s *seriesScan) chargeTexts(texts []string, from int) error {
+	for i := from; i < len(texts); i++ {
+		if len(texts[i]) > longTextBytes && (i == 0 || texts[i] != texts[i-1]) {
+			s.textBytes += len(texts[i])
+		}
+	}
+	return s.x.charge(&s.textsHeld, s.textBytes)
 }

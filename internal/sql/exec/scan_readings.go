@@ -12,7 +12,7 @@ import (
 )
 
 // readingScan pushes only between visits of storage, because what it pushes to may
-// read storage too. Its batches are full wherever blocks end, so all replicas round their sums alike.
+// read storage too. Its batches end in the same places wherever blocks do, so all replicas round their sums alike.
 type readingScan struct {
 	*seriesScan
 	retrier
@@ -134,8 +134,12 @@ func (s *readingScan) read(device, sensor int32) error {
 func (s *readingScan) pushRead(device, sensor int32) error {
 	allTimes, allValues := s.own.vectors[0], s.own.vectors[1]
 	next := position{key: s.names.vectors[0].Strings[sensor], inSensor: true}
+	step := batchRows
+	if allValues.Kind == types.KindText {
+		step = textStep
+	}
 	for from, to := 0, 0; from < len(s.values); from = to {
-		to = min(from+batchRows-len(s.owners), len(s.values))
+		to = min(from+step-len(s.owners)%step, len(s.values))
 		if s.timed {
 			allTimes.Ints, next.time = append(allTimes.Ints, s.times[from:to]...), s.times[to-1]+1
 		}
@@ -146,15 +150,19 @@ func (s *readingScan) pushRead(device, sensor int32) error {
 				return err
 			}
 		}
-		if len(s.owners) < batchRows && !s.countsAfterFilter() {
-			break
+		isFull := len(s.owners) == batchRows || s.textBytes >= batchTextBytes && len(s.owners)%step == 0
+		if !isFull && (to < len(s.values) || !s.countsAfterFilter()) {
+			continue
 		}
 		passed, err := s.flush(next)
 		if err != nil {
 			return err
 		}
-		if s.countsAfterFilter() {
-			s.left -= int64(passed)
+		if !s.countsAfterFilter() {
+			continue
+		}
+		if s.left -= int64(passed); s.left <= 0 {
+			break
 		}
 	}
 	return nil

@@ -263,7 +263,7 @@ func (s *summaryScan) finishRows(sensor int32) (err error) {
 		}
 	}
 	s.labelRows(sensor)
-	if err != nil || len(s.owners) < batchRows {
+	if err != nil || len(s.owners) < batchRows && s.textBytes < batchTextBytes {
 		return err
 	}
 	return s.flush()

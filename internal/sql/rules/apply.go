@@ -120,7 +120,7 @@ func (k *Keeper) enter(b batch, index *catalog.Index) (err error) {
 		if held[id] != nil {
 			return ErrDuplicate(b.table, index, takers[i], k.Env.Functions.Zone)
 		}
-		if err := cmp.Or(task.Yield(), k.replace(id, nil, entry, false)); err != nil {
+		if err := cmp.Or(task.Yield(), k.replace(id, nil, entry)); err != nil {
 			return err
 		}
 		if index.Unique {
@@ -145,7 +145,7 @@ func (k *Keeper) free(table, entries *catalog.Table, freed [][]types.Value, buil
 		} else if building && !slices.EqualFunc(found[id], entry, types.Equal) {
 			continue
 		}
-		if err := cmp.Or(cpu.From(k.Context).Yield(), k.replace(id, entry, nil, false)); err != nil {
+		if err := cmp.Or(cpu.From(k.Context).Yield(), k.replace(id, entry, nil)); err != nil {
 			return err
 		}
 	}

@@ -39,7 +39,7 @@ func (k *Keeper) spareDuplicated(l link, lost map[string]Change) error {
 		return nil
 	})
 	for i := 0; i < len(heirs) && err == nil; i++ {
-		err = k.replace(commit.Identify(l.parent, heirs[i]), heirs[i], heirs[i], false)
+		err = k.replace(commit.Identify(l.parent, heirs[i]), heirs[i], heirs[i])
 	}
 	return err
 }

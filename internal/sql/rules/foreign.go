@@ -152,6 +152,7 @@ func (k *Keeper) act(b batch, reference *catalog.Reference, former formerParents
 	entailed := batch{table: l.child}
 	var defaulted [][]types.Value
 	var cascaded []bool
+	var excesses []int
 	err := k.eachActedChild(l, lost, former.of(l), func(child []types.Value, parent Change) error {
 		action := l.actionOn(parent)
 		if action == catalog.Restrict {
@@ -173,7 +174,8 @@ func (k *Keeper) act(b batch, reference *catalog.Reference, former formerParents
 			defaulted = append(defaulted, c.New)
 		}
 		entailed.changes, cascaded = append(entailed.changes, c), append(cascaded, action == catalog.Cascade && c.New != nil)
-		_, err := k.Charge(nil)
+		excess, err := k.Charge(slices.Concat(c.Old, c.New))
+		excesses = append(excesses, excess)
 		return err
 	})
 	if err == nil {
@@ -183,7 +185,7 @@ func (k *Keeper) act(b batch, reference *catalog.Reference, former formerParents
 		err = k.setDefaults(l, defaulted)
 	}
 	if err == nil {
-		err = k.write(entailed)
+		err = k.write(entailed, excesses)
 	}
 	if err == nil {
 		k.follow(former, l, entailed.changes, cascaded)
@@ -238,10 +240,10 @@ func (k *Keeper) editEach(q *query, rows [][]types.Value, edit func(row, result 
 	})
 }
 
-// write adds changes of rows that the transaction sees to its writes.
-func (k *Keeper) write(b batch) error {
+// write adds changes of rows that the transaction sees to its writes. They have been charged for, which gave the excesses.
+func (k *Keeper) write(b batch, excesses []int) error {
 	var moved [][]types.Value
-	for _, c := range b.changes {
+	for i, c := range b.changes {
 		id, next, moves := commit.Identify(b.table, c.Old), c.New, false
 		if c.New != nil {
 			if err := b.table.CheckRow(c.New, k.Env.Plants); err != nil {
@@ -251,9 +253,7 @@ func (k *Keeper) write(b batch) error {
 				moved, next = append(moved, c.New), nil
 			}
 		}
-		if err := k.replace(id, c.Old, next, moves); err != nil {
-			return err
-		}
+		k.Writes.SetRow(id, backend.Mutation{Old: c.Old, New: next, Moves: moves, Seen: k.Env.Snapshot.Stamp, StoredExcess: excesses[i]})
 	}
 	taken, err := k.find(b.table, b.table, moved)
 	for i := 0; i < len(moved) && err == nil; i++ {
@@ -261,7 +261,7 @@ func (k *Keeper) write(b batch) error {
 		if taken[id] != nil {
 			return ErrDuplicate(b.table, nil, moved[i], k.Env.Functions.Zone)
 		}
-		taken[id], err = moved[i], k.replace(id, nil, moved[i], false)
+		taken[id], err = moved[i], k.replace(id, nil, moved[i])
 	}
 	return err
 }

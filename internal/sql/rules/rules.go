@@ -11,7 +11,6 @@ package rules
 
 import (
 	"context"
-	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,6 +35,8 @@ type Keeper struct {
 	Plans   *Plans
 	// Charge pays for a row that is added to Writes, and returns its backend.Mutation.StoredExcess.
 	Charge func(row []types.Value) (excess int, err error)
+	// ChargeFound pays for a stored row that is kept meanwhile.
+	ChargeFound func(row []types.Value) error
 	// Deferred reports whether a foreign key waits for the commit.
 	Deferred func(*catalog.ForeignKey) bool
 	// Acted is set once a foreign key's action has read rows.
@@ -163,8 +164,14 @@ func (k *Keeper) find(owner, target *catalog.Table, rows [][]types.Value) (commi
 	for args := range Lookups(target, unknown) {
 		err := q.whole.Run(k.Context, k.everyPlant(args), func(stored [][]types.Value) error {
 			for _, row := range stored {
-				if id := commit.Identify(target, row); wanted[id] {
-					found[id] = slices.Clone(row)
+				id := commit.Identify(target, row)
+				if !wanted[id] {
+					continue
+				}
+				if found[id] = slices.Clone(row); !target.IsEntries {
+					if err := k.ChargeFound(row); err != nil {
+						return err
+					}
 				}
 			}
 			return nil
@@ -177,61 +184,12 @@ func (k *Keeper) find(owner, target *catalog.Table, rows [][]types.Value) (commi
 }
 
 // replace adds to the writes the change of a row that the transaction sees. Either version may be nil.
-func (k *Keeper) replace(id commit.RowID, old, next []types.Value, moves bool) error {
+func (k *Keeper) replace(id commit.RowID, old, next []types.Value) error {
 	excess, err := k.Charge(slices.Concat(old, next))
-	m := backend.Mutation{Old: old, New: next, Moves: moves}
+	m := backend.Mutation{Old: old, New: next}
 	if old != nil {
 		m.Seen, m.StoredExcess = k.Env.Snapshot.Stamp, excess
 	}
 	k.Writes.SetRow(id, m)
 	return err
-}
-
-// FixedKeyParts is how many leading columns of the key are the same in one run of bind.Lookup.
-func FixedKeyParts(table *catalog.Table) int {
-	if table.Kind == catalog.GlobalTable {
-		return 0
-	}
-	return catalog.DeviceKeyLength - 1
-}
-
-// devicesPerLookup bounds the devices of entries in one run, since each is searched for all the run's digests.
-const devicesPerLookup = 8
-
-// Lookups yields the arguments of the runs of bind.Lookup that find the keys of some rows.
-func Lookups(table *catalog.Table, rows [][]types.Value) iter.Seq[[]types.Value] {
-	type run struct {
-		line    [catalog.DeviceKeyLength - 1]types.Value
-		devices byte
-	}
-	fixed, runs := FixedKeyParts(table), map[run][][]types.Value{}
-	for _, row := range rows {
-		var r run
-		for i := range fixed {
-			r.line[i] = row[table.PrimaryKey[i]]
-		}
-		if table.IsEntries && fixed > 0 && len(rows) > devicesPerLookup {
-			r.devices = row[table.DigestColumn()].Text()[0] / devicesPerLookup
-		}
-		runs[r] = append(runs[r], row)
-	}
-	return func(yield func([]types.Value) bool) {
-		for r, rows := range runs {
-			if !yield(append(slices.Clone(r.line[:fixed]), candidates(rows, table.PrimaryKey[fixed:])...)) {
-				return
-			}
-		}
-	}
-}
-
-// candidates returns, for each of some columns, an array of the distinct values that rows have there.
-func candidates(rows [][]types.Value, positions []int) []types.Value {
-	return plan.Map(positions, func(position int) types.Value {
-		values := plan.Map(rows, func(row []types.Value) types.Value { return row[position] })
-		if len(values) > 0 && values[0].Kind() == types.KindArray {
-			return types.Null()
-		}
-		slices.SortFunc(values, types.Compare)
-		return types.NewArray(slices.CompactFunc(values, types.Equal))
-	})
 }

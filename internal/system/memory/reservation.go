@@ -146,8 +146,8 @@ func (r *Reservation) refusalLocked(bytes int64) error {
 	}
 	// Some work is always going on, so waiting for that to end is no use.
 	if largest := b.largestLocked(); bytes > largest || others < largest/idleRatio {
-		err := sqlstate.Errorf(sqlstate.PastLimit, "out of memory: this needs over %s for %s, which is all that one request can have of the node's %s",
-			format(min(bytes, largest)), r.use, format(b.limit))
+		err := sqlstate.Errorf(sqlstate.PastLimit, "out of memory: this needs over %s, which is all that one request can have of the node's %s; it last asked for %s",
+			format(largest), format(b.limit), r.use)
 		err.Hint = "Ask for less at a time, or raise the node's --memory."
 		return err
 	}

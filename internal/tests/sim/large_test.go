@@ -3,8 +3,11 @@ package sim
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
@@ -178,4 +181,56 @@ func TestACommitThatReplacesLargeRowsWaitsForASlowLeader(t *testing.T) {
 			t.Error(err)
 		}
 	}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
+}
+
+func TestACommitThatOutlastsItsLifetimeBlamesNoRival(t *testing.T) {
+	t.Parallel()
+	stage(t, 4, func(s *scene) {
+		_, end := s.slowVoters(time.Second)
+		var rows []backend.Mutation
+		for i := range 50 {
+			rows = append(rows, backend.Mutation{Table: listTable + 100, Device: deviceKey(1), RowKey: fmt.Sprint(i), New: listRow([]int{0}), StoredExcess: 100 << 20})
+		}
+		// A range's stamps follow the clock only while it is read.
+		readers := s.startLoad(500*time.Millisecond, s.querying(s.keepers.Keepers[0], 2, 2))
+		defer s.stop(readers, 1)
+		rows[0].RowKey = strings.Repeat("k", 200<<10)
+		err := s.call(s.node(s.keepers.Keepers[0]).server, func(ctx context.Context, r *router.Router) error {
+			_, err := r.Save(ctx, rows, backend.Author{})
+			return err
+		})
+		if end(); !sqlstate.Is(err, sqlstate.Overloaded) || !strings.Contains(err.Error(), "30 s") {
+			t.Errorf("it ended with %v", err)
+		}
+	}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
+}
+
+func TestAReadWaitsOnlyOnceForHistoryThatIsSilent(t *testing.T) {
+	t.Parallel()
+	const patience = 4 * time.Second
+	for _, gateway := range []topology.NodeID{1, 4} {
+		for _, silent := range [][]topology.NodeID{{1, 2, 3}, {1}, {2}, {3}} {
+			stage(t, 4, func(s *scene) {
+				s.place(1, 1, 2, 3)
+				s.expect("a write", func() error { return s.write(gateway, 1) })
+				for _, id := range silent {
+					s.node(id).silentFor = patience
+					defer func() { s.node(id).silentFor = 0 }()
+				}
+				began := s.now
+				err := s.call(s.node(gateway).server, func(ctx context.Context, r *router.Router) error {
+					snapshot, err := r.Snapshot(ctx)
+					if err != nil {
+						return err
+					}
+					read := &backend.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Point(deviceKey(1))}, Fragment: question{history: true, page: deviceCount}.encode(), Heavy: true}
+					_, err = r.Read(ctx, read, func([]byte) error { return nil })
+					return err
+				})
+				if isRight := len(silent) < 3 && err == nil || len(silent) == 3 && sqlstate.Is(err, pgerrcode.IOError); !isRight || s.now-began > patience+time.Second {
+					t.Errorf("through node %d with %v silent, it ended after %v with %v", gateway, silent, s.now-began, err)
+				}
+			}, withoutReadReplicas)
+		}
+	}
 }

@@ -50,6 +50,8 @@ type node struct {
 	bulkDelay time.Duration
 	// damaged makes every scan fail.
 	damaged bool
+	// silentFor, unless it is 0, is how long a scan waits for history before it fails.
+	silentFor time.Duration
 	// scanDelay is how long a scan works on each device.
 	scanDelay  time.Duration
 	wallOffset time.Duration

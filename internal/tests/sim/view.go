@@ -5,6 +5,9 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/router/serve"
@@ -12,6 +15,7 @@ import (
 	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/wire"
 )
 
@@ -58,6 +62,14 @@ func (v *view) Records(visit func(command.Request, command.Decision)) error {
 func (v *view) Batches(visit func(scan.Batch) error) error {
 	if v.server.node.damaged {
 		return errors.New("stored data is damaged")
+	}
+	if silence := v.server.node.silentFor; silence > 0 && v.read.Task != nil {
+		if request := backend.TimesheetOf(v.read.Task); request != nil {
+			request.Worked.Add(int64(silence))
+		}
+		v.read.Task.Pause()
+		v.server.scheduler().sleep(silence)
+		return sqlstate.Errorf(pgerrcode.IOError, "the bucket does not answer")
 	}
 	for _, device := range devicesIn(v.read.Span) {
 		if delay := v.server.node.scanDelay; delay > 0 {

@@ -1,0 +1,23 @@
+# Each kind of statement at its limit
+
+**Found by** a model that ran every kind of statement on three nodes of 512 MiB with disks of 2 GB. The tables had 12,000 rows of 32 KB, 600,000 short rows,
+ten million numbers, or 4,000 texts of 32 KB. The machine was shared, so the times are rough.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| The largest transaction that a node took brought it to 534 to 614 MiB | A change was charged for itself. The commit's sorted copy, its index and the replica's intents took as much again | Past 64 MiB, each change reserves its size again, up to 600 bytes | `TestALargeTransactionReservesWhatItsCommitWillCopy` |
+| A cascade over wide rows reached 552 MiB before it was refused, and grew with the table | Children were charged only once all had been read. The holders of an upsert's unique values were never charged | Both are charged as they are read | `TestLargeRowsThatAConstraintFindsAreCountedAsTheyAreRead` |
+| A sensor's texts of 60 KB could not be read: "one device gives this query more than 56 MiB". Shorter ones held 94 MiB for a result that streams | A batch had 1,024 texts whatever their length, and nothing paid for them | Texts are decoded 64 at a time and charged, and a batch ends at 1 MiB | `TestLongTextsAreReadAFewAtATime` |
+| An `INSERT` of 12,000 keys into a table with a constraint had not ended after 60 s | Each device was searched for every device's keys: 1.2 million seeks | A lookup's runs are cut between devices, and storage skips the keys before a device's next row | `TestALookupOfManyDevicesKeysSeeksLittleMoreThanItsRows`, `TestManyRangesCostNoMoreSeeksThanADeviceHasRows` |
+| `CREATE INDEX` on 380 MB failed with `53100` beside 950 MB of free disk | Its own commits of the last ten seconds had used up the disks' loans | It waits for those, and for memory, as it does for rivals | `TestBuildingAnIndexWaitsForTheRoomThatItsEarlierRowsHaveTaken` |
+| Long texts could not be exported as Parquet | A row group of 32 MiB was charged four times that | A group ends once it is charged 32 MiB | `TestAnExportOfLongTextsFitsInTheSmallestNode` |
+| A lone `DELETE` of 4,000 long rejected texts ended after 45 s with "other transactions kept changing the same rows" | It had outlasted its 30 s | It gets `53000`, which says so | `TestACommitThatOutlastsItsLifetimeBlamesNoRival` |
+| "This needs over 11 MiB, which is all that one request can have" | The message had the size of the last reservation only | It names the limit | None |
+
+**Wrong guess.** Ten times the usual size seemed the hard case. But such a statement is refused early. The one that passes a node's memory is the largest that is
+still taken, which the runs found by shrinking a statement until it was.
+
+**Options that lost.** A higher charge for each row would have halved the documented 512 MiB of a transaction on every node, and made small transactions wait their turn sooner.
+One factor for all would have cost wide rows, whose texts no step copies.
+
+**Cost.** On a node of 1 GiB, the largest transaction of short rows or readings is about 40% smaller, by arithmetic. Nodes of over 2.2 GiB still take the full 512 MiB. Parquet files of long texts have up to four times as many row groups.
