@@ -96,6 +96,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 ## Floods
 
 - [Many large posts at once saved next to nothing](many-large-posts-at-once-saved-nothing.md): G802
+- [A paused sender got others' live posts refused](a-paused-sender-got-live-posts-refused.md): N1023
 - [A thousand large transactions committed almost none](a-thousand-large-transactions-committed-almost-none.md)
 
 ## Overload

@@ -20,6 +20,7 @@ import (
 
 const (
 	// An invited command is late after lateAfter, and byteTime more for each byte. It then takes up no room, and its sender gets no more.
+	// A write that is not large cannot wait so long, and gives any command only lateAfter.
 	lateAfter, byteTime = 250 * time.Millisecond, 250 * time.Nanosecond
 	// lapseAfter is how much longer its invitation stands.
 	lapseAfter = protocol.TransitLimit - lateAfter
@@ -60,8 +61,8 @@ type Offer struct {
 	Ready bool
 
 	// lateAt is 0 until it is invited.
-	lateAt  time.Duration
-	arrived bool
+	invitedAt, lateAt time.Duration
+	arrived           bool
 }
 
 // passes reports whether the command takes up room only on its way, since others bound what is passed on or held.
@@ -93,19 +94,23 @@ type Line struct {
 	byCall           map[Call]*Offer
 	waiting, invited []*Offer
 	reviewed         bool
-	// inRange is scratch space.
-	inRange map[topology.RangeID]int
+	// silent has the senders that have let an invitation lapse, and have said nothing since. They get no more.
+	silent map[topology.NodeID]bool
+	// These are scratch space: what is used as large writes see it, and as others do.
+	forLarge, forShort usage
 }
 
 // NewLine returns an empty Line.
 func NewLine(windows Windows) *Line {
-	return &Line{windows: windows, byCall: map[Call]*Offer{}, inRange: map[topology.RangeID]int{}}
+	newUsage := func() usage { return usage{inRange: map[topology.RangeID]int{}} }
+	return &Line{windows: windows, byCall: map[Call]*Offer{}, silent: map[topology.NodeID]bool{}, forLarge: newUsage(), forShort: newUsage()}
 }
 
 // Add takes an offer. If it says so, the caller must call Review now and then, until nothing waits.
 func (l *Line) Add(offer *Offer, now time.Duration) (invited []Call, needsReviews bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	delete(l.silent, offer.From)
 	place := sort.Search(len(l.waiting), func(i int) bool { return l.waiting[i].due() > offer.due() })
 	l.waiting, l.byCall[offer.Call] = slices.Insert(l.waiting, place, offer), offer
 	invited = l.inviteLocked(now)
@@ -114,10 +119,11 @@ func (l *Line) Add(offer *Offer, now time.Duration) (invited []Call, needsReview
 	return invited, needsReviews
 }
 
-// Has reports whether a call waits, or its invitation stands.
+// Has tells a sender whether its call waits, or its invitation stands.
 func (l *Line) Has(call Call, now time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	delete(l.silent, call.From)
 	offer := l.byCall[call]
 	return offer != nil && !offer.lapsed(now)
 }
@@ -126,6 +132,7 @@ func (l *Line) Has(call Call, now time.Duration) bool {
 func (l *Line) Arrived(command *Offer, now time.Duration) (invited []Call) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	delete(l.silent, command.From)
 	l.dropLocked(command.Call)
 	if command.arrived = true; !command.passes() {
 		l.invited, l.byCall[command.Call] = append(l.invited, command), command
@@ -209,37 +216,58 @@ func (l *Line) inviteLocked(now time.Duration) (calls []Call) {
 	if len(l.waiting) == 0 {
 		return nil
 	}
-	l.invited = l.withoutLocked(l.invited, func(offer *Offer) bool { return offer.lapsed(now) })
-	clear(l.inRange)
-	used := usage{inRange: l.inRange}
+	l.invited = l.withoutLocked(l.invited, func(offer *Offer) bool {
+		lapsed := offer.lapsed(now)
+		if lapsed {
+			l.silent[offer.From] = true
+		}
+		return lapsed
+	})
+	l.forLarge.reset()
+	l.forShort.reset()
+	var late []topology.NodeID
 	for _, offer := range l.invited {
-		used.count(offer, now)
+		if !offer.arrived && now >= offer.lateAt {
+			late = append(late, offer.From)
+		} else {
+			l.countLocked(offer, now)
+		}
 	}
 	l.waiting = slices.DeleteFunc(l.waiting, func(offer *Offer) bool {
-		if !offer.Ready || !used.leavesRoom(offer, l.windows) {
+		used := &l.forShort
+		if offer.Large {
+			used = &l.forLarge
+		}
+		if !offer.Ready || !used.leavesRoom(offer, l.windows) || l.silent[offer.From] || slices.Contains(late, offer.From) {
 			return false
 		}
-		offer.lateAt = now + lateAfter + time.Duration(offer.Bytes)*byteTime
+		offer.invitedAt, offer.lateAt = now, now+lateAfter+time.Duration(offer.Bytes)*byteTime
 		l.invited, calls = append(l.invited, offer), append(calls, offer.Call)
-		used.count(offer, now)
+		l.countLocked(offer, now)
 		return true
 	})
 	return calls
+}
+
+// countLocked takes a command that is not late.
+func (l *Line) countLocked(offer *Offer, now time.Duration) {
+	if l.forLarge.count(offer); offer.arrived || now < offer.invitedAt+lateAfter {
+		l.forShort.count(offer)
+	}
 }
 
 // usage is what invited commands take up of each window.
 type usage struct {
 	transit, node int
 	inRange       map[topology.RangeID]int
-	// late has the senders of those that are.
-	late []topology.NodeID
 }
 
-func (u *usage) count(offer *Offer, now time.Duration) {
-	if !offer.arrived && now >= offer.lateAt {
-		u.late = append(u.late, offer.From)
-		return
-	}
+func (u *usage) reset() {
+	u.transit, u.node = 0, 0
+	clear(u.inRange)
+}
+
+func (u *usage) count(offer *Offer) {
 	if !offer.arrived {
 		u.transit += offer.Bytes
 	}
@@ -254,6 +282,5 @@ func (u *usage) leavesRoom(offer *Offer, windows Windows) bool {
 		return false
 	}
 	ahead := u.inRange[offer.Range]
-	fits := offer.passes() || ahead == 0 || ahead < windows.Range && u.node < windows.Node
-	return fits && !slices.Contains(u.late, offer.From)
+	return offer.passes() || ahead == 0 || ahead < windows.Range && u.node < windows.Node
 }

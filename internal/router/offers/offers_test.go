@@ -124,6 +124,28 @@ func TestASenderThatStandsStillHoldsUpOthersOnlyBriefly(t *testing.T) {
 	s.expect("after its link broke")
 }
 
+func TestAPausedSenderOfHugeCommandsGetsNoShortWriteRefused(t *testing.T) {
+	s := newScene(t, WindowsFor(1))
+	for id := range uint64(3) {
+		calls, _ := s.line.Add(&Offer{Offer: protocol.Offer{WriteRequest: large, Bytes: 4 << 20}, Call: Call{1, id}, Range: 1, Ready: true}, s.now)
+		s.note(calls)
+	}
+	s.offer(10, 2, 1, protocol.WriteRequest{})
+	s.offer(11, 3, 1, large)
+	s.expect("at first", 0)
+	s.pass(lateAfter)
+	s.expect("long before the short write's patience ends", 10)
+	s.arrive(10)
+	s.answer(10)
+	s.pass(5 * time.Second)
+	s.expect("once the invitation has lapsed", 11)
+	s.arrive(11)
+	s.answer(11)
+	s.line.Has(Call{1, 1}, s.now)
+	s.pass(time.Millisecond)
+	s.expect("once its sender has spoken again", 1)
+}
+
 func TestACommandThatComesUnaskedTakesUpRoom(t *testing.T) {
 	s := newScene(t, Windows{Transit: 100, Range: 1, Node: 1})
 	s.offers[0] = Offer{Offer: protocol.Offer{Bytes: 10}, Call: Call{1, 0}, Range: 1}
