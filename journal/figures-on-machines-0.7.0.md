@@ -31,7 +31,7 @@ Stolen time is for the median machine and the worst. The hosts differ so much th
 
 The figures of 0.6.0 in the first and third rows are from other machines, with its own generator.
 
-What each change gained by itself is in [offers](offers.md), [a zone's return](a-zones-return.md), [falling back](falling-back.md), [late closing](late-closing.md), [the excess](excess.md), [backlogs](backlogs.md), [changes in line](changes-in-line.md), [timetables](timetables.md), [held machines](held-machines.md), [packets and threads](packets-and-threads.md), [tight cores](tight-cores.md) and [the second round](second-round.md). [The generator's pool](the-generators-pool.md) is no gain of the store, and [its bug](bugs/the-benchmark-reported-a-sound-store-as-failing.md) still shows with few connections.
+What each change gained by itself is in [offers](offers.md), [a zone's return](a-zones-return.md), [falling back](falling-back.md), [late closing](late-closing.md), [the excess](excess.md), [backlogs](backlogs.md), [changes in line](changes-in-line.md), [timetables](timetables.md), [held machines](held-machines.md), [packets and threads](packets-and-threads.md), [tight cores](tight-cores.md) and [the second round](second-round.md). [The generator's pool](the-generators-pool.md) is no gain of the store, and [its bug](bugs/the-benchmark-reported-a-sound-store-as-failing.md) still showed then with few connections.
 
 ## The twelve, in turn
 

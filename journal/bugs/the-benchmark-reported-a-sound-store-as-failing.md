@@ -16,7 +16,7 @@
 
 **Tests.** In `bench`: `TestClientsGetEvenSharesOfEachZoneAndMachine`, `TestAClientThatLookedEarlyTakesTheFirstOnesNodes`, `TestAQueryThatQueuesForHalfItsTimeoutIsDroppedAndCountsAsFailed` and `TestAPoolUnderFaultsOutlastsTheLossOfAZone`. In `report`: `TestEachClientsQueueingOutlastsAMerge`.
 
-**The case** fixes the pool at 24 connections after the loss, which need a mean below about 45 ms. It has been right only once, so **the bug stays open**. It first ran on six shared cores, of which the host took up to a fifth.
+**The case** fixes the pool at 24 connections after the loss, which need a mean below about 45 ms. With those fixes it was right only once. It first ran on six shared cores, of which the host took up to a fifth.
 
 | Build | Runs of the case | Its control |
 | --- | --- | --- |
@@ -36,4 +36,19 @@ It then ran three times on `3a6e6c7f`, on six cores of its own, with its data in
 The witness was never refused. Beside the first run, neither the control (59 ms) nor the case on 0.6.0 (58 ms) could tell.
 The first and third runs were behind before the cut, so the lost zone did not start their trouble. The second held for 30 s without the zone, and why it then fell behind is not known. The clients' own figures were not kept.
 
-**Cost.** A query that waits out a stall of 2.5 to 5 s in the generator now counts as failed, and not as slow. All clients of a run must be of one build.
+**The rest of the cause.** I looked for something in the store that happens 30 s after a cut, or that keeps it slow, and found nothing. On five cores of a shared machine, without the zone:
+
+| Added | Queries took, ms | What followed |
+| --- | --- | --- |
+| Nothing | 25 | None failed |
+| Delays of 8 ms in place of 4, for 6 s | About 50 | The pool's queue grew to 0.3 s, and was gone a second later |
+| 30 busy loops for 6 s | About 55 | The same, with 0.7 s |
+| Delays of 11 ms from second 30 to 48 | About 70 | **5,578 failed**, in seconds 35 to 48. The witness's median over the whole cut was 47 |
+
+The last is the course of the second run above. 24 connections carry 500 queries a second only while those take under 48 ms. Any longer spell of a busy host passes that, and a median over the whole cut does not show it.
+So the fault was still the first one: the pool shrank with each lost node, where an application's keeps its size.
+
+**The second fix.** While queries wait, a pool replaces the connections of a node that has been gone for a second, one at a time, at the other nodes. It ends those stand-ins when the node is back.
+Beside the last run above, with the same delays, 0 failed, and the worst second took 1.1 s. The test is `TestAPoolKeepsItsSizeWhileANodeIsGone`.
+
+**Cost.** A full pool now logs in to the surviving nodes during a loss, up to 100 times a second. A query that waits out a stall of 2.5 to 5 s in the generator now counts as failed, and not as slow. All clients of a run must be of one build.
