@@ -197,7 +197,7 @@ func (c *change) proposeByKey(x *execution, emit func([][]types.Value) error) er
 
 func (c *change) changeRows(x *execution) error {
 	held := x.session.changes.Bytes()
-	if err := x.growTo(held + x.expectedGrowth()); err != nil {
+	if err := x.awaitRoom(held); err != nil {
 		return err
 	}
 	changes, err := c.proposeAndWrite(x)

@@ -9,39 +9,69 @@ import (
 	"shoal/internal/sql/sqltest"
 )
 
-func TestALargeTransactionWaitsForOlderOnesAndHoldsNothingMeanwhile(t *testing.T) {
+func TestALargeTransactionWaitsForOlderOnesAndInACrowdHoldsNothingMeanwhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// The watch of sessions ends soon after the last one.
 		t.Cleanup(func() { time.Sleep(time.Minute) })
-		const older = 8
+		const older, crowd = 8, 64
 		c := sqltest.New(t)
-		budget := withBudget(c, 64<<20)
+		budget := withBudget(c, 256<<20)
 		c.Session(t).Must("CREATE TABLE t (id int PRIMARY KEY)")
-		insert := func(i int) string {
-			return fmt.Sprintf("INSERT INTO t SELECT %d + g FROM generate_series(1, 2000) g", 10_000*(i+1))
+		insert := func(i, rows int) string {
+			return fmt.Sprintf("INSERT INTO t SELECT %d + g FROM generate_series(1, %d) g", 10_000*(i+1), rows)
 		}
 		sessions := make([]*sqltest.Session, older)
 		for i := range sessions {
 			sessions[i] = c.Session(t)
 			sessions[i].Must("BEGIN")
-			sessions[i].Must(insert(i))
+			sessions[i].Must(insert(i, 8000))
 		}
-		late, ended := c.Session(t), make(chan error, 1)
+		ended := make(chan error, crowd)
+		start := func(s *sqltest.Session, i, rows int) {
+			go func() {
+				_, err := s.Run(insert(i, rows))
+				ended <- err
+			}()
+			synctest.Wait()
+		}
+		if start(c.Session(t), -1, 1); len(ended) == 0 {
+			t.Error("one row waits, because large statements have its shape")
+		}
+		noError(t, <-ended)
+		for i := older; i < crowd; i++ {
+			start(c.Session(t), i, 8000)
+		}
+		late := c.Session(t)
 		held := budget.Usage().Work
-		go func() {
-			_, err := late.Run(insert(older))
-			ended <- err
-		}()
-		if synctest.Wait(); len(ended) > 0 || budget.Usage().Work != held {
+		if start(late, crowd, 8000); len(ended) > 0 || budget.Usage().Work != held {
 			t.Errorf("it did not wait, or work holds %v in place of %v", budget.Usage().Work, held)
 		}
-		c.Session(t).Must("INSERT INTO t VALUES (1)")
+		c.Session(t).Must("INSERT INTO t VALUES (0)")
 		sessions[0].Must("COMMIT")
-		if synctest.Wait(); len(ended) == 0 {
-			t.Error("it still waits after an older one has ended")
+		if synctest.Wait(); len(ended) <= crowd-older {
+			t.Error("some still wait after an older one has ended")
 		}
-		if err := <-ended; err != nil {
-			t.Error(err)
+		for range crowd - older + 1 {
+			noError(t, <-ended)
+		}
+	})
+}
+
+func TestAMessageWaitsOnlyBehindThoseOfAboutItsSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		const large, small = 2 << 20, 100 << 10
+		c := sqltest.New(t)
+		withBudget(c, 64<<20)
+		for range 8 {
+			noError(t, c.Session(t).AwaitInput(t.Context(), large))
+		}
+		began := time.Now()
+		if noError(t, c.Session(t).AwaitInput(t.Context(), small)); time.Since(began) > 0 {
+			t.Error("a small one has waited")
+		}
+		if noError(t, c.Session(t).AwaitInput(t.Context(), large)); time.Since(began) == 0 {
+			t.Error("a large one has not waited")
 		}
 	})
 }

@@ -20,6 +20,6 @@ These are single runs of 12 s on six cores of a shared machine. With 512 MiB the
 I had expected waiting as it grows to be enough. But a statement that has begun holds its operators' vectors and a step of rows, and 1,200 of those fill 512 MiB. Waiting before it begins then made long texts stay longer, so they needed a line too.
 A fixed number of places was not built: sessions that think between statements would hold them, on a node with memory to spare.
 
-**Test.** `internal/sql/growth`, and `TestALargeTransactionWaitsForOlderOnesAndHoldsNothingMeanwhile`.
+**Test.** `internal/sql/growth`, and `TestALargeTransactionWaitsForOlderOnesAndInACrowdHoldsNothingMeanwhile`.
 
 **Cost.** In such a crowd a statement waits up to 20 s, and then gets `53000`. One that has not grown for 5 s holds up nobody, so idle or locked transactions delay others by that at most. Once any statement of the node gets `58000`, all go on for 2 s, to meet the outage themselves.

@@ -179,7 +179,24 @@ func (c *connection) serveMessage() error {
 }
 
 func (c *connection) dispatch(message pgproto3.FrontendMessage) {
-	var err error
+	err := c.in.canceled
+	if _, isSimple := message.(*pgproto3.Query); err == nil || isSimple {
+		err = c.handle(message)
+	}
+	c.settleBind(message, err)
+	c.closeUndonePortals()
+	if err != nil {
+		c.session.Fail()
+		c.sendError("ERROR", err)
+		c.skipping = true
+		// The client may be waiting on a Flush, which is about to be skipped.
+		if _, isSync := c.peeked.(*pgproto3.Sync); !isSync {
+			_ = c.flush()
+		}
+	}
+}
+
+func (c *connection) handle(message pgproto3.FrontendMessage) (err error) {
 	switch message := message.(type) {
 	case *pgproto3.Query:
 		c.runSimple(message.String)
@@ -204,24 +221,17 @@ func (c *connection) dispatch(message pgproto3.FrontendMessage) {
 	default:
 		c.broken = sqlstate.Errorf(pgerrcode.ProtocolViolation, "message %T is not supported here", message)
 	}
-	c.settleBind(message, err)
-	c.closeUndonePortals()
-	if err != nil {
-		c.session.Fail()
-		c.sendError("ERROR", err)
-		c.skipping = true
-		// The client may be waiting on a Flush, which is about to be skipped.
-		if _, isSync := c.peeked.(*pgproto3.Sync); !isSync {
-			_ = c.flush()
-		}
-	}
+	return err
 }
 
 func (c *connection) runSimple(text string) {
 	c.closePortal("")
 	c.simple.sawIdle = false
 	err := c.openPortal()
-	if err == nil {
+	if c.in.canceled != nil {
+		c.session.Fail()
+		err = c.in.canceled
+	} else if err == nil {
 		err = c.session.Run(c.statement, text, &c.simple)
 	}
 	if c.simple.sawIdle {

@@ -35,6 +35,8 @@ type input struct {
 	held memory.Reservation
 	// refusedBytes is what the client has yet to send of a message that there was no memory for.
 	refusedBytes int
+	// canceled is the cause of a cancel that came while the last message waited to be read.
+	canceled error
 	// password is what a message of that type is decoded into, which depends on the step of the login.
 	password pgproto3.FrontendMessage
 
@@ -83,7 +85,7 @@ func (c *connection) nextBody() ([]byte, error) {
 		return nil, sqlstate.Errorf(sqlstate.PastLimit, "a message has %d bytes, and the limit is %d; load bulk data with COPY", length, limit)
 	}
 	if c.session != nil {
-		c.session.AwaitInput(c.statement, int64(copiesOfMessage*length))
+		c.in.canceled = c.session.AwaitInput(c.statement, int64(copiesOfMessage*length))
 	}
 	if err := c.in.held.Resize(max(int64(copiesOfMessage*length), c.in.held.Bytes())); err != nil {
 		c.in.refusedBytes = length - (c.in.end - c.in.start)

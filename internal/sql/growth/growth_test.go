@@ -17,7 +17,7 @@ type transaction struct {
 }
 
 func begin(ctx context.Context, l *Line, user string) *transaction {
-	x := &transaction{Place: Place{User: user}, ended: make(chan error, 1)}
+	x := &transaction{Place: Place{Queue: Queue{User: user}}, ended: make(chan error, 1)}
 	go func() { x.ended <- l.Grow(ctx, &x.Place, StepBytes, func() {}) }()
 	synctest.Wait()
 	return x
