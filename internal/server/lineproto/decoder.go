@@ -422,7 +422,7 @@ func (d *Decoder) sortOtherTags() error {
 	// Those that say how a reading arrived, or that name its device, are no part of its sensor's name.
 	d.otherTags = slices.DeleteFunc(d.otherTags, func(t tag) bool {
 		if !isQuality(t.key) {
-			return string(t.key) == "host" || t.role != otherTag
+			return saysHowItArrived(t.key) || t.role != otherTag
 		}
 		judged := d.judge(t.value)
 		d.statuses, d.meaning = append(d.statuses, judged.detail), max(d.meaning, judged.meaning)

@@ -4,6 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"iter"
+
+	"github.com/cespare/xxhash/v2"
+
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/quality"
 )
 
 // EntryLength measures the first entry of a text. One that breaks the syntax is only its first line, so that an
@@ -42,6 +47,43 @@ func FieldKeys(entry []byte) iter.Seq2[[]byte, bool] {
 		}
 	}
 }
+
+// SensorHashes yields the key of each of an entry's fields, and a hash of its sensor that no spelling changes. A sensor's statuses have its hash.
+func SensorHashes(entry []byte) iter.Seq2[[]byte, uint64] {
+	return func(yield func([]byte, uint64) bool) {
+		s := scanner{cursor: cursor{text: entry}}
+		key, err := s.measurement()
+		owner := xxhash.Sum64(bytes.TrimPrefix(key, []byte(catalog.TextPrefix)))
+		var room [128]byte
+		sensor := room[:0]
+		for key != nil {
+			var value []byte
+			if key, value, err = s.tag(); roleOf(key) == sensorTag {
+				sensor = append(sensor[:0], value...)
+			} else if key != nil && !saysHowItArrived(key) {
+				// A sum is the same in any order.
+				owner += xxhash.Sum64(key) * (xxhash.Sum64(value) | 1)
+			}
+		}
+		for err == nil {
+			if key, _, err = s.field(); key == nil {
+				return
+			}
+			name := key
+			if len(sensor) > 0 && string(key) == "value" {
+				name = sensor
+			} else if len(sensor) > 0 {
+				name = append(append(sensor, '.'), key...)
+			}
+			if !yield(key, owner^xxhash.Sum64(bytes.TrimSuffix(name, []byte(quality.Suffix)))) {
+				return
+			}
+		}
+	}
+}
+
+// saysHowItArrived reports whether a tag is no part of a sensor's name for that reason.
+func saysHowItArrived(key []byte) bool { return string(key) == "host" || isQuality(key) }
 
 // KeyLength returns that of an entry's measurement and tags. The entry starts with no blank.
 func KeyLength(entry []byte) (length int) {

@@ -102,6 +102,7 @@ func (r *reader) poll(ctx context.Context, polled []arrival) (_ []arrival, refus
 		p.inherited.until = min(p.inherited.until, fetched.HighWatermark)
 		p.noteDeleted(p.next, &fetched.FetchPartition)
 		r.noteGap(p, min(fetched.LogStartOffset, fetched.Records[0].Offset))
+		r.noteReturn(p, fetched.Records[0].Offset)
 		p.next = fetched.Records[len(fetched.Records)-1].Offset + 1
 		r.merge.add(p, fetched.Records, p.next < fetched.LastStableOffset)
 	})
@@ -131,6 +132,15 @@ func (r *reader) noteGap(p *partition, first int64) {
 	case p.next < 0 && first > 0:
 		r.notes.Record(p.String(), nil, fmt.Errorf("a gap: the broker has deleted the offsets up to %d, and the group has no commit to show that they were read; "+
 			"it is new, or has been away for longer than offsets.retention.minutes", first-1))
+	}
+}
+
+// noteReturn takes the first offset that was fetched. The client goes back if the partition ends before the expected one.
+func (r *reader) noteReturn(p *partition, first int64) {
+	if first < p.next {
+		r.notes.Record(p.String(), nil, fmt.Errorf("the partition ends before the offset %d, so it is read again from %d; "+
+			"the broker has lost its newest records, or the group's commit was too high", p.next, first))
+		p.unread = unread{max(first-farthest, 0), first}
 	}
 }
 

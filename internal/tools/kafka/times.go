@@ -5,7 +5,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"shoal/internal/server/lineproto"
@@ -51,11 +50,9 @@ func (u *untimed) add(out *bridge.Batch, lines bridge.Span, m *bridge.Message) {
 			continue
 		}
 		u.entries = append(u.entries, entry)
-		series, _, _ := bytes.Cut(line[:lineproto.KeyLength(line)], []byte(",quality="))
-		owner := xxhash.Sum64(series)
-		for field := range lineproto.FieldKeys(line) {
+		for field, sensor := range lineproto.SensorHashes(line) {
 			if !bytes.HasSuffix(field, []byte(receiptKey)) {
-				u.sensors = append(u.sensors, owner^xxhash.Sum64(field))
+				u.sensors = append(u.sensors, sensor)
 			}
 		}
 	}

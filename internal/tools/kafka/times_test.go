@@ -347,3 +347,37 @@ func TestALateReadingIsStoredUnlessItIsNearRecordsThatAreGone(t *testing.T) {
 	r.expect(everything, "p/l/d a 50002 2", "p/l/d a 1000000 3", "p/l/d new 1 1")
 	r.expect("SELECT concat_ws(' ', sensor, value, reason) FROM rejected_readings", "a 1 late")
 }
+
+func TestABurstKeepsItsOrderHoweverItsSensorIsSpelled(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	r.config.Format = "line"
+	r.storeLate()
+	var records []*kgo.Record
+	for range 999 {
+		records = append(records, placed(0, 0, "readings before=1"))
+	}
+	// The offset's digits start again after the first.
+	for _, value := range []string{
+		"readings,a=1,b=2,host=main,quality=Good x=1", "readings,b=2,a=1 x=2", "readings,Quality=Good,a=1,host=standby,b=2 x=3",
+		"readings,a=1,b=2,sensor=x value=4", `readings,a=1,b=2,sensor=x.quality value="Bad"`,
+	} {
+		records = append(records, placed(0, 1, value))
+	}
+	r.sendPlaced(records...)
+	r.start()
+	r.awaitCommitted(int64(len(records)))
+	r.expect(`SELECT value FROM (SELECT ts, value::text FROM readings WHERE sensor = 'x,a=1,b=2'
+		UNION ALL SELECT ts, value FROM text_readings WHERE value = 'Bad') r ORDER BY ts`, "1", "2", "3", "4", "Bad")
+}
+
+func TestAPartitionThatEndsBeforeItsCommitIsReadAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	r.sendPlaced(placed(0, 0, `{"a": 1}`), placed(0, 1, `{"a": 2}`))
+	r.commit(10)
+	r.start()
+	r.awaitCommitted(2)
+	r.expect("SELECT value::text FROM readings ORDER BY ts", "1", "2")
+	r.expect("SELECT count(*)::text FROM shoal.refused_lines WHERE reason LIKE '%ends before the offset 10%'", "1")
+}
