@@ -25,6 +25,7 @@ import (
 	"shoal/internal/sql/audit"
 	"shoal/internal/sql/commit"
 	"shoal/internal/sql/define"
+	"shoal/internal/sql/erase"
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/feed"
 	"shoal/internal/sql/growth"
@@ -114,6 +115,11 @@ func NewEngine(config Config) *Engine {
 		growth: growth.NewLine(func() int64 { return config.Memory.Share(growingPercent, mostGrowingBytes) }),
 		inputs: growth.NewLine(func() int64 { return config.Memory.Share(inputsPercent, mostInputBytes) }),
 	}
+}
+
+// Eraser returns what erases the values of dropped columns.
+func (e *Engine) Eraser() *erase.Eraser {
+	return &erase.Eraser{Committer: &e.committer, CPU: e.config.CPU, Memory: e.config.Memory}
 }
 
 // NewCatalog returns the catalog of a new cluster: its tables, and no users yet.

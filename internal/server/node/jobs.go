@@ -41,6 +41,7 @@ func (n *Node) registerJobs() *upkeep.Runner {
 	jobs.Register(n.dealRoles())
 	jobs.Register(n.newReaper().Job())
 	jobs.Register(segments.FollowArchiveSetting(n.meta))
+	jobs.Register(upkeep.Job{Round: n.engine.Eraser().Run, Every: upkeep.Period, On: upkeep.Elected, Failure: "erasing the values of dropped columns is put off"})
 	n.registerFeedJobs(jobs)
 	n.registerRefreshing(jobs)
 	jobs.Register(freezing.Mend(rollups))

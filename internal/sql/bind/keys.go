@@ -28,3 +28,13 @@ func Keys(table *catalog.Table) plan.Node {
 	scan := newBinder(nil, &parse.Statement{}).scan(table).node.(*plan.Scan)
 	return &plan.Project{Input: scan, Columns: passThrough(plan.Map(table.PrimaryKey, func(position int) plan.Column { return scan.Columns[position] }))}
 }
+
+// RowsWithValues returns a query for a table's rows that have a value in any of some columns.
+func RowsWithValues(table *catalog.Table, positions []int) plan.Node {
+	scan := newBinder(nil, &parse.Statement{}).scan(table).node.(*plan.Scan)
+	var lacksAll plan.Expr
+	for _, position := range positions {
+		lacksAll = plan.Conjoin(lacksAll, &plan.IsNull{Arg: scan.Columns[position]})
+	}
+	return &plan.Project{Input: filter(scan, &plan.Not{Arg: lacksAll}), Columns: passThrough(scan.Columns)}
+}

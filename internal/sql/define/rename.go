@@ -144,7 +144,7 @@ func (e *editor) renameColumn(table *catalog.Table, old, name string) error {
 	return renameInChecks(table, old, name)
 }
 
-// dropColumn hides a column. Its values stay in the stored rows.
+// dropColumn hides a column. Package erase takes its values out of the stored rows.
 func (e *editor) dropColumn(table *catalog.Table, command *pg.AlterTableCmd) error {
 	at := position(table, command.Name)
 	switch {
@@ -170,7 +170,7 @@ func (e *editor) dropColumn(table *catalog.Table, command *pg.AlterTableCmd) err
 			}
 		}
 		table.Columns = slices.Clone(table.Columns)
-		table.Columns[at] = catalog.Column{Name: "(dropped)", Type: table.Columns[at].Type, Missing: table.Columns[at].Missing, Hidden: true}
+		table.Columns[at] = catalog.Column{Name: catalog.DroppedName, Type: table.Columns[at].Type, Missing: table.Columns[at].Missing, Hidden: true}
 		table.Comments = table.Comments.With(command.Name, "")
 	})
 }

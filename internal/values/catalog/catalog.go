@@ -178,6 +178,19 @@ func (t *Table) Key(row []types.Value) (device keys.Key, rowKey string) {
 // HasHiddenKey reports whether the table was created without a primary key.
 func (t *Table) HasHiddenKey() bool { return t.Columns[t.PrimaryKey[0]].Hidden }
 
+// DroppedName is that of each hidden column which was dropped.
+const DroppedName = "(dropped)"
+
+// DroppedColumns returns their positions.
+func (t *Table) DroppedColumns() (positions []int) {
+	for i := range t.Columns {
+		if t.Columns[i].Hidden && t.Columns[i].Name == DroppedName {
+			positions = append(positions, i)
+		}
+	}
+	return positions
+}
+
 // Widen returns a stored row with the columns that were added after it was stored.
 func (t *Table) Widen(row []types.Value) []types.Value {
 	row = slices.Clip(row)
