@@ -48,8 +48,8 @@ func (s *Session) EndClientWait() {
 	}
 }
 
-// MarkConsole says that the session is the console's.
-func (s *Session) MarkConsole() { s.console = true }
+// MarkConsole says that the session is the console's, and whether the page has sent its text unasked.
+func (s *Session) MarkConsole(polls bool) { s.console, s.polls = true, polls }
 
 func (x *execution) observe(p *Prepared, err error) {
 	s, observe := x.session, x.config().Observe
@@ -59,7 +59,7 @@ func (x *execution) observe(p *Prepared, err error) {
 		return
 	}
 	o := monitor.Statement{Source: monitor.Source{User: s.user, Owner: s.owner}, Duration: time.Since(x.started), Record: s.trace.Take(), Rows: x.rows, Writes: x.writes}
-	o.Elapsed, o.Console = o.Duration, s.console
+	o.Elapsed, o.Console, o.Poll = o.Duration, s.console, s.polls
 	if !in.read.IsZero() {
 		o.Elapsed += max(x.started.Sub(in.arrived), 0)
 		o.Times[waits.Socket] += in.read.Sub(in.arrived)

@@ -141,14 +141,16 @@ func TestWhoeverIsLimitedNeedsAGrantForARefreshedViewAndSeesTheirPlants(t *testi
 	report(s, "p2", "b", "90")
 	s.Must("REFRESH MATERIALIZED VIEW hot")
 	ann := c.SessionOf(t, "ann")
-	for _, statement := range []string{"TABLE hot", "SELECT * FROM shoal.changes('hot')", "TABLE shoal.refreshed_views", "REFRESH MATERIALIZED VIEW hot"} {
+	for _, statement := range []string{"TABLE hot", "SELECT * FROM shoal.changes('hot')", "REFRESH MATERIALIZED VIEW hot"} {
 		_, err := ann.Run(statement)
 		expectCode(t, err, pgerrcode.InsufficientPrivilege)
 	}
 	_, err := ann.Run("TABLE hot")
 	expectMessage(t, err, "would show them its rows of their plants", "a view with a device key")
 	expect(t, ann, "SELECT has_table_privilege('hot', 'SELECT')", "f")
+	expect(t, ann, "TABLE shoal.refreshed_views", "")
 	s.Must("GRANT SELECT ON hot TO ann")
+	expect(t, ann, "SELECT name, lag_seconds >= 0, rows, duration_ms, error FROM shoal.refreshed_views", "hot|t|NULL|NULL|NULL")
 	expect(t, ann, "SELECT device FROM hot", "b")
 	f := follow(t, ann, "hot", "")
 	s.Must("DELETE FROM limits")

@@ -54,6 +54,11 @@ func (x *execution) isLimited() bool {
 	return x.catalog.PlantsOf(s.user, s.isToken) != nil || s.newestCatalog().PlantsOf(s.user, s.isToken) != nil
 }
 
+// LimitedGrantee implements system.Session.
+func (x *execution) LimitedGrantee() (_ catalog.Grantee, isLimited bool) {
+	return x.session.rights.who, x.plants != nil
+}
+
 // checkCountsShown refuses to tell how many rows a plan meets, if some of those are of a table that is open only through a view.
 func (x *execution) checkCountsShown() error {
 	r := x.session.rights

@@ -35,9 +35,10 @@ const (
 // through its context, and a cause that is a *sqlstate.Error is what the client gets.
 // Every error that its methods return has already failed the transaction.
 type Session struct {
-	console  bool
-	restore  backup.Restore
-	advisory map[string]*advisoryLock
+	// console and polls are as MarkConsole says.
+	console, polls bool
+	restore        backup.Restore
+	advisory       map[string]*advisoryLock
 	// deadline is by when its writes and commits must begin.
 	deadline backend.Deadline
 	// rounded is what parsing has rounded in the running statement's parameters.

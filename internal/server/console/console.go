@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/topology"
 )
 
@@ -25,6 +26,8 @@ type Console struct {
 	Admin    backend.Admin
 	Observer backend.Observer
 	Schema   backend.Schema
+	Reader   backend.Reader
+	Line     *cpu.Line
 	Tickets  Tickets
 }
 

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/contract/backend"
+	"shoal/internal/router/admission"
 	"shoal/internal/sql"
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/auth"
+	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -62,37 +66,84 @@ type column struct {
 	Grouped bool `json:"grouped"`
 }
 
-// Query runs statements with the caller's own role, in a session that lasts one call. checked is the
-// catalog that vouched for the caller, which may not be current. The result counts toward the node's memory until send returns.
-func (c *Console) Query(ctx context.Context, checked *catalog.Catalog, current bool, caller auth.Identity, text string, send func(*Result)) {
-	sink := &resultSink{mayAbandon: !strings.Contains(strings.TrimRight(text, "; \t\r\n"), ";")}
-	defer sink.held.Release()
-	var err error
-	switch {
-	case caller.Token:
-		sink.session, err = c.Engine.NewTokenSession(checked, caller.Name)
-	case current:
-		// The pages' own queries rely on these, whatever the user's defaults are.
-		sink.session, err = c.Engine.NewUserSession(checked, caller.Name, map[string]string{"timezone": "UTC", "search_path": `"$user", public`})
-	default:
-		sink.session, err = c.Engine.NewUnconfirmedSession(checked, caller.Name, nil)
-	}
-	if err == nil {
-		err = sink.run(ctx, caller.Client, text)
-	}
-	result := sink.finish(err)
-	markGrouped(result, text)
-	send(result)
+// Request is one call with statements.
+type Request struct {
+	Caller auth.Identity
+	// Checked is the catalog that vouched for the caller, which IsCurrent or else the node's own copy.
+	Checked   *catalog.Catalog
+	IsCurrent bool
+	Text      string
+	// IsPoll says that the page has sent it unasked.
+	IsPoll bool
+
+	// snapshot, unless it is nil, was taken after the text had arrived. The request then waited in line.
+	snapshot backend.SnapshotFunc
+	waited   time.Duration
+	// arrived is when its text had, and answered when the clock had.
+	arrived, answered time.Time
 }
 
-func (s *resultSink) run(ctx context.Context, client, text string) error {
+// Query runs statements with the caller's own role, in a session that lasts one call. The result counts toward the node's memory until send returns.
+// It waits in the line of the SQL port's statements, and so is refused as they are when the node is overloaded.
+func (c *Console) Query(ctx context.Context, r Request, send func(*Result)) {
+	if r.arrived = time.Now(); r.IsCurrent {
+		// A job that had to wait for the clock would leave the line at once, and a crowd of them would then all run together.
+		if snapshot, err := auth.PromptSnapshot(ctx, c.Reader); err == nil {
+			r.snapshot = func(context.Context) (backend.Snapshot, error) { return snapshot, nil }
+		}
+	}
+	r.answered = time.Now()
+	sink := &resultSink{mayAbandon: !strings.Contains(strings.TrimRight(r.Text, "; \t\r\n"), ";")}
+	defer sink.held.Release()
+	job, done := &cpu.Job{User: r.Caller.Name}, make(chan *Result, 1)
+	job.Run = func() {
+		r.waited = job.Waited
+		result := sink.finish(c.run(cpu.WithJob(ctx, job), &r, sink))
+		markGrouped(result, r.Text)
+		job.Done()
+		done <- result
+	}
+	c.Line.Add([]*cpu.Job{job}, false)
+	send(<-done)
+}
+
+func (c *Console) run(ctx context.Context, r *Request, sink *resultSink) (err error) {
+	defer func() {
+		// The line's goroutine has nobody to recover for it.
+		if cause := recover(); cause != nil {
+			err = sqlstate.FromPanic(cause)
+		}
+	}()
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case r.Caller.Token:
+		sink.session, err = c.Engine.NewTokenSession(r.Checked, r.Caller.Name)
+	case r.IsCurrent:
+		// The pages' own queries rely on these, whatever the user's defaults are.
+		sink.session, err = c.Engine.NewUserSession(r.Checked, r.Caller.Name, map[string]string{"timezone": "UTC", "search_path": `"$user", public`})
+	default:
+		sink.session, err = c.Engine.NewUnconfirmedSession(r.Checked, r.Caller.Name, nil)
+	}
+	if err != nil {
+		return err
+	}
+	return sink.run(ctx, r)
+}
+
+func (s *resultSink) run(ctx context.Context, r *Request) error {
 	defer s.session.Close()
 	s.held = s.session.Reserve(memory.Results)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	s.session.Attach(pageClient(cancel), client)
-	s.session.MarkConsole()
-	err := s.session.Run(ctx, text, s)
+	s.session.Attach(pageClient(cancel), r.Caller.Client)
+	s.session.MarkConsole(r.IsPoll)
+	s.session.Received(r.snapshot)
+	s.session.NoteInput(r.arrived, r.arrived, r.answered)
+	if r.waited >= admission.LateFrom {
+		s.session.MarkLate(r.waited)
+	}
+	err := s.session.Run(ctx, r.Text, s)
 	if errors.Is(err, sql.ErrAbandoned) {
 		err = s.Complete("") // The statement's changes stand.
 	}

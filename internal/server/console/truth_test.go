@@ -46,6 +46,11 @@ func loggedIn(t *testing.T, cluster *nodetest.Cluster) func(name string, actions
 	return step
 }
 
+// becomes logs in as a user whose password is "a long one".
+func becomes(user string) action {
+	return chromedp.Steps(chromedp.Click("#logout"), chromedp.WaitVisible("#login"), chromedp.SetValue("#user", user), chromedp.SendKeys("#password", "a long one"), chromedp.Click("#login button"), shows("who", user))
+}
+
 func TestLogOutLeavesNothingEvenIfTheNodeHangs(t *testing.T) {
 	step := loggedIn(t, nodetest.Start(t, 1))
 	step("a secret", runs("SELECT 'hunter2'"), shows("sql-result", "hunter2"))
@@ -205,8 +210,7 @@ func TestAReaderIsToldWhatIsNotTheirsToSee(t *testing.T) {
 	}
 	step := loggedIn(t, cluster)
 	step("an admin", shows("slow", "pg_sleep"), holds(`!$("#slow-note").innerText.includes("your own")`))
-	step("a reader", chromedp.Click("#logout"), chromedp.WaitVisible("#login"), chromedp.SetValue("#user", "anna"), chromedp.SendKeys("#password", "a long one"), chromedp.Click("#login button"),
-		shows("who", "anna"), shows("slow-note", "your own"), shows("events", "south"))
+	step("a reader", becomes("anna"), shows("slow-note", "your own"), shows("events", "south"))
 	step("a filter", chromedp.SendKeys("#event-filter", "L9 split"), shows("events", "south"), chromedp.SendKeys("#event-filter", " north"), shows("events", "None."),
 		do(`const filter = document.getElementById("event-filter"); filter.value = ""; filter.dispatchEvent(new Event("input"))`), shows("events", "south"))
 	must(t, cluster, "SELECT shoal.limit_to_plants('anna', ARRAY['north'])")

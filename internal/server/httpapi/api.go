@@ -164,6 +164,7 @@ func (a *api) authorise(role catalog.Role, serve func(http.ResponseWriter, *http
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn := connOf(r)
 		arrived := time.Now().Add(-conn.queued)
+		conn.unreadFor = conn.waitInSocket(arrived)
 		defer func() { conn.answeredAt = time.Now() }()
 		if !conn.answeredAt.IsZero() {
 			conn.rhythm.Note(arrived.Sub(conn.answeredAt), 0)

@@ -43,5 +43,6 @@ func (a *api) serveConsoleSQL(w http.ResponseWriter, r *http.Request, from calle
 		writeError(w, http.StatusRequestEntityTooLarge, "the statement is over the console's limit of 1 MiB, or did not arrive whole")
 		return
 	}
-	a.Console.Query(r.Context(), from.Snapshot.Catalog, from.current, from.Identity, string(text), func(result *console.Result) { writeJSON(w, http.StatusOK, result) })
+	request := console.Request{Caller: from.Identity, Checked: from.Snapshot.Catalog, IsCurrent: from.current, Text: string(text), IsPoll: r.Header.Get("Shoal-Poll") != ""}
+	a.Console.Query(r.Context(), request, func(result *console.Result) { writeJSON(w, http.StatusOK, result) })
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"shoal/internal/system/cpu"
@@ -42,16 +43,24 @@ func (l lobbyListener) Accept() (net.Conn, error) {
 	if secured, ok := socket.(*tls.Conn); ok {
 		raw = secured.NetConn() // Closing the TLS stream would wait for the client.
 	}
-	return &clientConn{Conn: socket, cores: l.cores, guest: l.lobby.Enter(socket.RemoteAddr(), func() { _ = raw.Close() })}, nil
+	if checked, ok := raw.(*handshakeConn); ok {
+		raw = checked.Conn
+	}
+	tcp, _ := raw.(syscall.Conn)
+	return &clientConn{Conn: socket, tcp: tcp, cores: l.cores, guest: l.lobby.Enter(socket.RemoteAddr(), func() { _ = raw.Close() })}, nil
 }
 
 // clientConn is one connection to the HTTP port.
 type clientConn struct {
 	net.Conn
+	// tcp is the socket under any TLS, or nil.
+	tcp   syscall.Conn
 	guest *lobby.Guest
 	cores *cpu.Scheduler
 	// queued is how long the present request waited before its headers were decoded.
 	queued time.Duration
+	// unreadFor is how long it lay in the socket before that.
+	unreadFor time.Duration
 	// answeredAt is when the last request ended, if there has been one.
 	answeredAt time.Time
 	rhythm     wait.Rhythm
@@ -62,6 +71,24 @@ type clientConn struct {
 	ahead []byte
 	streak
 	admitted admission
+}
+
+// noticedWait is from when a request's time in the socket is told. No shorter one makes a post slow.
+const noticedWait = 50 * time.Millisecond
+
+// waitInSocket returns how long a request, which the node began to read at a time, had been on the machine before.
+func (c *clientConn) waitInSocket(read time.Time) (waited time.Duration) {
+	if c.tcp == nil || read.Sub(c.answeredAt) < noticedWait {
+		return 0
+	}
+	if raw, err := c.tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { waited = -time.Since(read) + cpu.SinceInput(fd) }) // Fails only if it is closed.
+	}
+	if waited < noticedWait {
+		return 0
+	}
+	// A request that was sent ahead has waited for the client's own last one.
+	return min(waited, read.Sub(c.answeredAt))
 }
 
 // unread takes back what a reader of the connection has buffered.

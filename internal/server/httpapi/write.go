@@ -84,6 +84,7 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 	p.Itemized, p.AwaitsTables = deferring != "" && !isInflux1(r), deferring == "wait"
 	status := http.StatusNoContent
 	var trace waits.Trace
+	trace.Add(waits.Socket, connOf(r).unreadFor)
 	trace.Add(waits.Clock, from.Waited)
 	failed := a.write(w, r.WithContext(waits.With(r.Context(), &trace)), p)
 	switch {
@@ -103,7 +104,7 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 		beginReply(w, status)
 	}
 	seen := monitor.Statement{Source: monitor.Source{Shape: postShape, User: from.Name}, Duration: time.Since(started), Record: trace.Take(), Rows: int64(p.Saved)}
-	if seen.Elapsed = seen.Duration + from.Waited; failed != nil {
+	if seen.Elapsed = seen.Duration + from.Waited + connOf(r).unreadFor; failed != nil {
 		seen.Err = failed.error
 	}
 	a.Monitor.ObserveWrite(status, p.RefusedLines, seen)

@@ -336,7 +336,7 @@ func (n *Node) startServers(role *roleKeeper) error {
 		Cluster: n.identity.Cluster, Node: n.ID(), Reader: n.router, Saver: &ingest.Saver{Writer: n.router, Record: n.recordNow, TableWait: n.config.TableWait}, Schema: timelySchema{n.meta, n.router, n.sign}, Monitor: n.monitor, Log: n.log, Audit: &n.audit,
 		CPU: n.config.scheduler, Memory: n.config.memory, Spools: n.spools(), AwaitTurn: n.router.AwaitTurn, Expect: n.expectPost, Closed: n.migration.Pending,
 		Ready: n.Ready, Serving: n.Serving, Available: n.Available, DescribeWait: n.describeWait, Around: ports.around,
-		Console: &console.Console{Node: n.ID(), Engine: n.engine, Admin: ownAdmin{n.balancer, n}, Observer: n.balancer, Schema: n.meta},
+		Console: &console.Console{Node: n.ID(), Engine: n.engine, Admin: ownAdmin{n.balancer, n}, Observer: n.balancer, Schema: n.meta, Reader: n.router, Line: n.config.scheduler.Line()},
 	})
 	var listener net.Listener = cpu.Listener{Acceptor: ports.http}
 	if config := n.httpPort.secured(n.config.TLS, n.keys.ServerTLS()); config != nil {

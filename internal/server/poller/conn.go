@@ -236,18 +236,10 @@ func (c *Conn) fill(from *watcher, b *batch, late bool) bool {
 	if !late {
 		return true
 	}
-	// The kernel counts in its own ticks, so a shorter time may be none at all.
-	if waited := sinceInput(c.fd); waited > longGap {
+	if waited := cpu.SinceInput(uintptr(c.fd)); waited > longGap {
 		c.unread = waited
 	}
 	return true
-}
-
-// sinceInput returns how long ago a socket last got data, or 0.
-func sinceInput(fd int32) time.Duration {
-	var info unix.TCPInfo
-	cpu.ReadTCPInfo(uintptr(fd), &info)
-	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
 // EndInput makes Read return io.EOF in place of waiting. Any goroutine may call it.

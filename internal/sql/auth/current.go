@@ -17,12 +17,17 @@ const CurrentCatalogWait = 200 * time.Millisecond
 // every grant and revocation acknowledged before the call. If not, it is this node's own
 // copy, which cannot show that credentials are wrong.
 func CurrentCatalog(ctx context.Context, reader backend.Reader, schema backend.Schema) (_ *catalog.Catalog, current bool) {
-	ctx, cancel := wait.WithTimeout(ctx, CurrentCatalogWait)
-	defer cancel()
-	if snapshot, err := reader.Snapshot(ctx); err == nil {
+	if snapshot, err := PromptSnapshot(ctx, reader); err == nil {
 		return snapshot.Catalog, true
 	}
 	return schema.Catalog(), false
+}
+
+// PromptSnapshot fails if the clock does not answer within CurrentCatalogWait.
+func PromptSnapshot(ctx context.Context, reader backend.Reader) (backend.Snapshot, error) {
+	ctx, cancel := wait.WithTimeout(ctx, CurrentCatalogWait)
+	defer cancel()
+	return reader.Snapshot(ctx)
 }
 
 // Unconfirmed explains a refusal by a catalog that is not known to be current.

@@ -72,6 +72,8 @@ type Session interface {
 	// Sessions is the way to the cluster's sessions, and Caller who asks for them.
 	Sessions() *activity.Registry
 	Caller() (caller activity.Caller, isAdmin bool)
+	// LimitedGrantee returns whose grants count for the statement, and whether it needs them.
+	LimitedGrantee() (_ catalog.Grantee, isLimited bool)
 	// Clock returns cluster time in Unix microseconds.
 	Clock() int64
 	// SweepGivenUp moves the readings that no file has to the rejected ones, and reports whether there were any.
@@ -118,7 +120,7 @@ var views = sync.OnceValue(func() map[string]*View {
 		"ranges":           ranges(), "nodes": nodes(), "events": events(), "refused_lines": refusedLines(), "audit_log": auditLog(), "definitions": definitions(), "retention": retentions(), "corrections": corrections(),
 		"users": users(), "tokens": tokens(), "tag_maps": tagMaps(), "rollups": rollups(), "refreshed_views": refreshedViews(),
 	}
-	for _, name := range []string{ActivityView, "sequences", "cluster", "nodes", "definitions", "retention", "rollups", StatementsView, "slow_statements"} {
+	for _, name := range []string{ActivityView, "sequences", "cluster", "nodes", "definitions", "retention", "rollups", "refreshed_views", StatementsView, "slow_statements"} {
 		all[name].NamesNoPlant = true
 	}
 	for _, name := range []string{"nodes", "ranges", "weak_segments"} {

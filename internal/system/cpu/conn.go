@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -88,6 +89,13 @@ func (l Listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	return NewConn(conn)
+}
+
+// SinceInput returns how long ago a socket last got data, or 0. The kernel counts in its own ticks, so a few milliseconds may be none at all.
+func SinceInput(fd uintptr) time.Duration {
+	var info unix.TCPInfo
+	ReadTCPInfo(fd, &info)
+	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
 // ReadTCPInfo asks the kernel about a socket, and leaves info alone if that fails. An ordinary call would wake the runtime's monitor thread.

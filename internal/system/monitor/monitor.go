@@ -139,8 +139,16 @@ type Statement struct {
 	// Writes keeps the statement, which waits out the lead, out of the latency of queries.
 	Writes bool
 	// Console keeps it out of the recent figures, which the console shows.
-	Console bool
-	Err     error
+	// Poll, which is for the page's own queries, also keeps it out of the slow statements.
+	Console, Poll bool
+	Err           error
+}
+
+func (s *Statement) isSlow() bool {
+	if s.Writes {
+		return s.Elapsed >= slowWrite
+	}
+	return s.Elapsed >= slowQuery && !s.Poll
 }
 
 // Observe counts one SQL statement.
@@ -165,7 +173,7 @@ func (m *Monitor) count(s *Statement, isSQL bool) {
 	if isSQL {
 		m.addToTotalLocked(s)
 	}
-	if s.Elapsed >= slowWrite || s.Elapsed >= slowQuery && !s.Writes {
+	if s.isSlow() {
 		m.slow.add(time.Since(m.started), s)
 	}
 	logged := false

@@ -46,7 +46,7 @@ async function call(path, options) {
 }
 
 export const fetchOverview = (since) => call(`overview?since=${Math.floor(since)}`, { signal: AbortSignal.timeout(POLL_TIMEOUT_MS) });
-// runSQL is for queries, since a browser may send a request twice. runOnce takes what fetchTicket gave.
-export const runSQL = (text) => call("sql", { method: "POST", body: text, signal: AbortSignal.timeout(POLL_TIMEOUT_MS) });
+// runSQL is for the page's own queries, since a browser may send a request twice. runOnce takes what fetchTicket gave.
+export const runSQL = (text) => call("sql", { method: "POST", body: text, signal: AbortSignal.timeout(POLL_TIMEOUT_MS), headers: { "Shoal-Poll": "1" } });
 export const fetchTicket = (signal) => call("ticket", { method: "POST", signal });
 export const runOnce = (text, { ticket }, signal) => call("sql", { method: "POST", body: text, signal, headers: { "Shoal-Ticket": ticket } });

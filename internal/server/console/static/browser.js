@@ -2,7 +2,7 @@
 
 import { hasCredentials } from "./api.js";
 import { DeviceView } from "./device.js";
-import { addressOf, currentPlace } from "./place.js";
+import { FIRST_LINE, addressOf, currentPlace } from "./place.js";
 import { contains, identifier, literal, onTyping, repeater, rowsOf } from "./sql.js";
 import { byID, element, link } from "./widgets.js";
 
@@ -19,6 +19,11 @@ async function firstWithReadings(sources) {
     if (found.includes("t")) return some[found.indexOf("t")].tables.number;
   }
   return undefined;
+}
+
+async function firstLine(source) {
+  const [path] = await rowsOf(`${source.kinds.map((kind) => `SELECT DISTINCT plant, line ${source.from(kind)}`).join(" UNION ")} ORDER BY 1, 2 LIMIT 1`);
+  return path;
 }
 
 // Source writes the FROM and WHERE for a path, in a table of readings and in its companion for texts.
@@ -111,8 +116,10 @@ export class DataPage {
     try {
       listed = await listTables();
       const usualFirst = named("series").sort((a, b) => (b === "readings") - (a === "readings"));
-      if (place.path.length && usualFirst.length > 1) table ??= await firstWithReadings(usualFirst.map((name) => sourceOf(name, place.path)));
+      if ((place.path.length || address === FIRST_LINE) && usualFirst.length > 1) table ??= await firstWithReadings(usualFirst.map((name) => sourceOf(name, place.path)));
       table ??= usualFirst[0];
+      const path = address === FIRST_LINE && table && await firstLine(sourceOf(table, []));
+      if (path && address === location.hash) return location.replace(addressOf({ table, path }));
     } catch (failure) {
       listed = failure;
     }

@@ -19,6 +19,9 @@ const formatRate = (n) => (n === null || n === undefined ? "" : formatNumber(n))
 // formatTick drops only the error of adding up an axis's steps.
 const formatTick = (n) => (n === null ? "" : String(Number(n.toPrecision(15))));
 
+// A logarithmic axis starts at 0, though uPlot gives it a tick below that. On a long one, 1 is too close to 0.
+const isSurplus = (tick, ticks) => tick < 0 || (tick === 1 && ticks.at(-1) > 1000);
+
 // toPoint gives null for what cannot be drawn.
 export const toPoint = (text) => (text !== null && Number.isFinite(Number(text)) ? Number(text) : null);
 
@@ -30,6 +33,9 @@ function formatInstant(seconds) {
 // longestJoined returns the longest of a series' intervals that is no silence. A series of two values has no usual interval but step.
 // Buckets of that length can part two readings by one more than usual.
 function longestJoined(intervals, step) {
+  // Rows that lie on a grid are of buckets, however many of those are empty. Readings are often timed in whole seconds.
+  const shortest = intervals.reduce((least, interval) => Math.min(least, interval), Infinity);
+  if (!step && shortest > 1 && intervals.every((interval) => interval % shortest === 0)) return shortest;
   const usual = intervals.length > 1 ? intervals.toSorted((a, b) => a - b)[(intervals.length - 1) >> 1] : step;
   // Months differ by a tenth.
   const alike = intervals.filter((interval) => Math.abs(interval - usual) <= 0.11 * usual);
@@ -109,7 +115,7 @@ export function lineChart(parent, labels, { twoScales = false, fromZero = true, 
   const width = (_chart, ticks) => Math.max(60, 20 + 8 * Math.max(0, ...(ticks ?? []).map(({ length }) => length)));
   const scaleOf = (i) => (twoScales && i === 1 ? "right" : "y");
   const scale = fromZero ? { range: (_chart, _min, max) => [0, (max || 1) * 1.1], ...(logarithmic && { distr: ARCSINH }) } : {};
-  const axis = (i) => ({ scale: scaleOf(i), size: width, values: (_chart, ticks) => ticks.map((tick) => formatTick(logarithmic && tick === 1 && ticks.at(-1) > 1000 ? null : tick)), ...(twoScales && { stroke: COLOURS[i] }) });
+  const axis = (i) => ({ scale: scaleOf(i), size: width, values: (_chart, ticks) => ticks.map((tick) => formatTick(logarithmic && isSurplus(tick, ticks) ? null : tick)), ...(twoScales && { stroke: COLOURS[i] }) });
   const size = () => ({ width: parent.clientWidth, height: 170 });
   const chart = new uPlot({
     ...size(),

@@ -8,7 +8,7 @@ import { RejectedList } from "./rejected.js";
 import { startSQLBox } from "./sqlbox.js";
 import { refreshStatementsIfDue } from "./statements.js";
 import { TrafficCharts } from "./traffic.js";
-import { refreshViewsIfDue } from "./views.js";
+import { refreshViewsIfDue, viewTrouble } from "./views.js";
 import { byID, element, formatNumber, formatTime, link, showTable, wordsOf } from "./widgets.js";
 
 // Each poll asks for a little of the past again, since nodes record at their own times.
@@ -83,8 +83,8 @@ async function refresh() {
   } else {
     rejected.refreshIfDue();
     refreshStatementsIfDue(overview);
-    refreshViewsIfDue(overview);
   }
+  refreshViewsIfDue().then(() => main.isConnected && !main.classList.contains("stale") && showProblems(shown));
   if (!byID("who").textContent) showUser();
 }
 
@@ -107,6 +107,7 @@ function showProblems({ problem, wait, weak }) {
     name("Not heard from yet", ({ state }) => state === "unknown"),
     name("Memory is full, so new sensors are refused", (node) => node.problem.includes("memory full")),
     name("The disk is full, so writes are refused", (node) => node.problem.includes("disk full")),
+    viewTrouble,
     problem,
   ].filter(Boolean).join(" ");
 }

@@ -25,7 +25,7 @@ function formatAge(seconds) {
   return `${Math.round(seconds / length)} ${unit}`;
 }
 
-const OVERFLOW = "22003";
+const OVERFLOW = "22003", DENIED = "42501";
 
 // fetchBuckets returns each bucket's time, and the mean, least and greatest of its values that are on the scale. If it has others,
 // there follow the least and the greatest of those that are finite, and whether any is not.
@@ -101,6 +101,16 @@ class Plot {
     this.chart.setScale("x", { min: start, max: end });
   }
 
+  // fail keeps the last picture through an outage, but nothing that the user may no longer see.
+  fail({ message }) {
+    Object.assign(this.note, { textContent: message, className: "problem" });
+    if (!message.endsWith(`(${DENIED})`)) return;
+    this.chart?.destroy();
+    this.chart = this.rows = undefined;
+    this.texts.replaceChildren();
+    this.box.dataset.points = 0;
+  }
+
   remove() {
     this.chart?.destroy();
     this.box.remove();
@@ -138,6 +148,7 @@ export class DeviceView {
 
   // show takes no source if no device is chosen.
   show(source, place) {
+    if (source?.where !== this.source?.where) byID("sensor-filter").value = "";
     Object.assign(this, { source, place });
     byID("device").hidden = !source;
     byID("device-name").textContent = place.path.join(" / ");
@@ -166,12 +177,12 @@ export class DeviceView {
         ({ names, rows }) => showTable(byID("orders"), names.slice(3, -1), rows.map((row) => row.slice(3, -1)), "None.", "", rows[0]?.at(-1)), problemIn("orders")),
       whileShown(resultOf(`SELECT * FROM public.equipment WHERE ${source.where}`), ({ names, rows: [row = []] }) => {
         byID("device-about").textContent = row.map((value, i) => i >= 3 && value !== null && `${names[i]}: ${value}`).filter(Boolean).join(", ");
-      }, () => {}), // A cluster need not have that table.
+      }, () => byID("device-about").replaceChildren()), // A cluster need not have that table.
       ...place.plotted.map((sensor) => {
         if (!this.plots.has(sensor)) byID("plots").append(this.plots.set(sensor, new Plot(sensor, (...times) => this.zoom(...times))).get(sensor).box);
         const plot = this.plots.get(sensor);
         plot.closer.href = addressOf({ ...place, plotted: place.plotted.filter((other) => other !== sensor) });
-        return plot.refresh(source, windowOf(byID("window").value), fromUntil(place.until)).catch(({ message }) => Object.assign(plot.note, { textContent: message, className: "problem" }));
+        return plot.refresh(source, windowOf(byID("window").value), fromUntil(place.until)).catch((failure) => plot.fail(failure));
       }),
     ]);
   }

@@ -1,6 +1,6 @@
 // The heat map: time runs across, and the key space runs down.
 
-import { addressOf } from "./place.js";
+import { FIRST_LINE, addressOf } from "./place.js";
 import { formatNumber, formatTime } from "./widgets.js";
 
 const LONGEST_SECONDS = 15 * 60;
@@ -28,7 +28,7 @@ export class HeatMap {
     canvas.addEventListener("mousemove", (move) => { detail.textContent = this.describe(move.offsetX, move.offsetY); });
     canvas.addEventListener("click", ({ offsetX, offsetY }) => {
       const span = this.cellAt(offsetX, offsetY)?.span ?? this.ranges?.findLast(({ start, end }) => start >= FIRST_DEVICE && this.y(start) <= offsetY && offsetY < this.y(end));
-      if (span) location.hash = addressOf({ path: span.path });
+      if (span) location.hash = span.path?.length ? addressOf({ path: span.path }) : FIRST_LINE;
     });
   }
 
@@ -62,6 +62,8 @@ export class HeatMap {
       if (span.start >= FIRST_DEVICE) this.labels.set(span.start, span.startLabel).set(span.end, span.endLabel);
     }
     this.boundaries = [...this.labels.keys()].sort();
+    // The first range starts at no name.
+    if (this.labels.has(FIRST_DEVICE)) this.labels.set(FIRST_DEVICE, this.boundaries.length > 2 ? `before ${this.labels.get(this.boundaries[1])}` : "all devices");
     const height = this.canvas.clientHeight - BOTTOM, width = this.canvas.clientWidth - LEFT;
     const rows = new Map(this.boundaries.map((key, i) => [key, (height * i) / (this.boundaries.length - 1)]));
     this.y = (key) => rows.get(key) ?? rows.get(this.boundaries.find((boundary) => boundary >= key)) ?? height;

@@ -4,6 +4,9 @@ const LEVELS = ["plant", "line", "device"];
 
 export const isDataPage = () => location.hash.startsWith("#data");
 
+// FIRST_LINE stands for the first line that has readings, whatever its name.
+export const FIRST_LINE = "#data?first";
+
 export function currentPlace() {
   const query = new URLSearchParams(location.hash.slice("#data?".length));
   const depth = [...LEVELS, ""].findIndex((level) => !level || !query.has(level));

@@ -16,7 +16,7 @@ export function contains(expression, text) {
 
 export async function resultOf(text) {
   const { columns, rows, notes, error } = await runSQL(text);
-  if (error) throw new Error(error);
+  if (error) throw Object.assign(new Error(error), { isOfSQL: true });
   return { names: (columns ?? []).map(({ name }) => name), rows: rows ?? [], notes: notes ?? [] };
 }
 
