@@ -53,3 +53,7 @@ One run on the same kind of machine had six nodes, all of `veltra`'s readings an
 
 The last moment had 68 million readings. `verify` took 126 s, and its restore into one node 153 s. The copy's count, extremes and sums of times and values equalled the cluster's.
 The load was ended by a signal, so its own audit did not run.
+
+`scripts/bench-followed --set 'writes.preload="1m"'` then ran once on `d503398e`, to its end. A node was killed for 4 s and another paused for 4 s, with clients that retry. The audit was clean, and no query failed or was wrong.
+The follower had the load's end 1.1 s after it. Its last moment, with 66.9 million readings, was restored into three nodes in 72 s. Each line's count, extremes and sums, and all 1.4 million rows, equalled the cluster's.
+The p99 was 43 ms in the worst 10 s and 70 in the worst second, on 10.2 cores. The host withheld about an eighth as much time as the run used, so those are no clean figures.
