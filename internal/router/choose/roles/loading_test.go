@@ -16,9 +16,9 @@ func TestQuietNodesKeepTheirServersWhoeverHasLoaded(t *testing.T) {
 	before := c.plans()
 	// Only those of another zone that is loading may be left out.
 	staysInZone := func(now, earlier []topology.NodeID) bool {
-		isFar := func(id topology.NodeID) bool { return c.node(id).Zone != "z0" }
-		return !isFar(now[0]) && slices.Equal(now[:2], earlier[:2]) &&
-			slices.Equal(slices.DeleteFunc(slices.Clone(now), isFar), slices.DeleteFunc(slices.Clone(earlier), isFar))
+		isLoading := func(id topology.NodeID) bool { return c.node(id).Zone == "z2" }
+		kept := slices.DeleteFunc(slices.Clone(earlier), isLoading)
+		return c.node(now[0]).Zone == "z0" && (slices.Equal(now, earlier) || len(now) >= len(kept) && slices.Equal(now[:len(kept)], kept))
 	}
 	for _, id := range slices.Concat(teams[1].Servers[0], teams[0].Servers[0]) {
 		c.node(id).Standing = backend.Share{Of: 2}
