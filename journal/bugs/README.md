@@ -150,6 +150,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [`good_statuses` did not reach an import, and hid OPC DA's 192](good-statuses-did-not-reach-an-import.md): N1040, N1041
 - [Kafka's times went by a sensor's spelling, and a member waited past a partition's end](kafka-hashed-a-sensors-spelling-and-waited-past-the-end.md): N1044, N1045, N1046
 - [Small statements waited among large ones](small-statements-waited-among-large-ones.md): N1020, N1021, N1022
+- [Stalled disks stop the readers of a pending commit](stalled-disks-stop-the-readers-of-a-pending-commit.md): N1003, open
 - [A value stood beside another line's status](a-value-stood-beside-another-lines-status.md): K810
 - [Four faults around the fixes of statuses and imports](four-faults-around-statuses-and-imports.md)
 - [An import saved half of a last cell, and merged tags that took no turns](an-import-guessed-at-a-cut-and-at-tags.md): K816, P805
