@@ -2,8 +2,10 @@ package sql_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
@@ -96,18 +98,38 @@ func TestTheAuditLogIsNotAskedForWithoutTheClock(t *testing.T) {
 	expectCode(t, err, sqlstate.Unavailable)
 }
 
-func TestTheAuditLogHasAnUpdateOfManyRows(t *testing.T) {
+func TestTheAuditLogHasOrCountsEveryUpdateAndDelete(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		c := sqltest.New(t)
-		c.Session(t).Must("CREATE TABLE limits (id int PRIMARY KEY, highest int); INSERT INTO limits SELECT n, n FROM generate_series(1, 200) n")
-		recorded := make(chan []backend.Event, 1)
-		log := &audit.Log{Now: c.Now, Record: func(_ context.Context, events ...backend.Event) { recorded <- events }}
+		c.Session(t).Must(`CREATE TABLE limits (id int PRIMARY KEY, highest int); INSERT INTO limits SELECT n, n FROM generate_series(1, 200) n;
+			CREATE TABLE wages (id int PRIMARY KEY, amount int); INSERT INTO wages VALUES (1, 1)`)
+		recorded := make(chan backend.Event, 100)
+		log := &audit.Log{Now: c.Now, Record: func(_ context.Context, events ...backend.Event) {
+			for _, e := range events {
+				recorded <- e
+			}
+		}}
 		c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c, Audit: log})
 		s := c.Session(t)
-		s.Must("UPDATE limits SET highest = 1 WHERE id = 1")
-		s.Must("UPDATE limits SET highest = 0")
-		if first := (<-recorded)[0]; first.Kind != "update" || first.Text != "UPDATE limits SET highest = 0" {
-			t.Errorf("the log has %+v", first)
+		for id := 1; id <= 25; id++ {
+			s.Must(fmt.Sprintf("UPDATE limits SET highest = 1 WHERE id <= 2; DELETE FROM limits WHERE id = %d", 201-id))
+		}
+		s.Must("UPDATE limits SET highest = 0; UPDATE wages SET amount = 4711; UPDATE wages SET amount = 0 WHERE false")
+		s.Must("INSERT INTO wages VALUES (1, 4711) ON CONFLICT (id) DO UPDATE SET amount = excluded.amount")
+		s.Must("INSERT INTO wages VALUES (2, 2) ON CONFLICT (id) DO UPDATE SET amount = 0")
+		time.Sleep(time.Hour)
+		var all []string
+		for len(recorded) > 0 {
+			e := <-recorded
+			all = append(all, fmt.Sprint(e.Kind, " of ", e.Tables, ": ", e.Text))
+		}
+		for text, want := range map[string]int{
+			"update of limits: UPDATE limits SET highest = 0": 1, "update of limits: UPDATE": 11, "delete of limits: DELETE": 10, "update of wages": 2, "4711": 0,
+			"update of limits: /* 15 more statements, of 30 rows */ limits": 1, "delete of limits: /* 15 more statements, of 15 rows */ limits": 1,
+		} {
+			if got := strings.Count(strings.Join(all, "\n"), text); got != want {
+				t.Errorf("the log has %q %d times: %q", text, got, all)
+			}
 		}
 	})
 }

@@ -243,14 +243,27 @@ func (c *change) proposeAndWrite(x *execution) ([]*rowChange, error) {
 		return nil, err
 	}
 	if c.Kind == bind.Update {
-		x.audited.NoteUpdate(len(batch.changes))
+		x.audited.NoteUpdate(len(batch.changes), x.shape)
 	}
 	if c.Kind == bind.Delete && !c.cascades() {
 		if err := x.announceDeletion(len(batch.changes)); err != nil {
 			return nil, err
 		}
 	}
-	return c.write(x, batch.changes)
+	changes, err := c.write(x, batch.changes)
+	if c.OnConflict == bind.DoUpdate {
+		x.audited.NoteUpdate(countUpdates(changes), x.shape)
+	}
+	return changes, err
+}
+
+func countUpdates(changes []*rowChange) (count int) {
+	for _, r := range changes {
+		if r.old != nil {
+			count++
+		}
+	}
+	return count
 }
 
 // startAgain makes ready for another run of a statement that is a whole transaction.

@@ -38,6 +38,8 @@ type execution struct {
 	session *Session
 	ctx     context.Context
 	source  *parse.Statement
+	// shape is source without its literals.
+	shape string
 	// longInsert is set if source is run a row at a time.
 	longInsert *parse.Rows
 	// proposing is set meanwhile.
@@ -369,6 +371,7 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 		x.written = moment{x.env.Now, x.env.Zone}
 	}
 	x.source, x.longInsert, x.parameters, x.returnsRows = p.source, p.rows, args, s.columns != nil
+	x.shape, x.audited.Tables = s.shape, s.changedTables
 	if err := x.Audit(s.audited); err != nil {
 		return "", err
 	}

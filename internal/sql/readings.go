@@ -56,7 +56,7 @@ func (x *execution) finishLoad(l *load.Loader, failure error, noun string) (reje
 
 func (c *change) insertReadings(x *execution) error {
 	if c.OnConflict == bind.DoUpdate {
-		x.audited.NoteRoutine(audit.Correction)
+		defer func() { x.audited.NoteRoutine(audit.Correction, int(x.rows)) }()
 	}
 	source := &load.Source{Texts: [...]string{x.source.Text, x.executeText}, Parameters: x.parameters, Rounded: x.session.rounded}
 	l := x.newLoader(c.Table, load.Config{Source: source, RepeatsAllowed: c.OnConflict == bind.DoNothing, Overwrites: c.OnConflict == bind.DoUpdate})

@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/audit"
 	"shoal/internal/sql/bind"
@@ -49,7 +50,9 @@ type statement struct {
 	smallReads []catalog.SmallRead
 	// audited is empty unless each run starts with an entry in the audit log. Definitions and functions make their own.
 	audited audit.Action
-	needs   bind.Needs
+	// changedTables are those whose rows it changes, for its entries there.
+	changedTables backend.TableNames
+	needs         bind.Needs
 	// readsTime makes the statement read the clock, since the node's own idea of the time may lag.
 	readsTime bool
 	// onlyReads is set for a query that may start under a guessed snapshot.
@@ -213,8 +216,10 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 	p.literals, p.parameters, p.role, p.needs = bound.Literals, bound.Parameters, bound.Role, bound.Needs
 	p.smallReads, p.unfilled, p.refreshed = append(p.smallReads, bound.SmallReads...), bound.Unfilled, bound.Refreshed
 	p.relations, p.holdsQuery, p.reads = bound.Relations, true, append(p.reads, bound.Relations...)
-	if c := bound.Change; c != nil && c.Kind == bind.Delete && c.Table.Kind == catalog.SeriesTable {
-		p.audited = audit.Correction
+	if c := bound.Change; c != nil {
+		if p.changedTables = backend.NameTables(c.Table.Name); c.Kind == bind.Delete && c.Table.Kind == catalog.SeriesTable {
+			p.audited = audit.Correction
+		}
 	}
 	p.size, p.readsTime = p.size+bound.Size+bound.ConstantBytes/plan.PartBytes, bound.ReadsTime
 	p.columns = plan.Map(bound.Result, resultColumn)

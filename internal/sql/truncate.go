@@ -46,6 +46,7 @@ func (p *planner) planTruncate(node *pg.TruncateStmt) error {
 		return err
 	}
 	u.cascades, u.needsChildren = node.Behavior == pg.DropBehavior_DROP_CASCADE, true
+	p.changedTables = backend.NameTables(slices.Sorted(maps.Keys(u.named))...)
 	p.run = func(x *execution) (string, error) { return "TRUNCATE TABLE", u.run(x, "TRUNCATE") }
 	return nil
 }

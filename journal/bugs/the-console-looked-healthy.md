@@ -21,3 +21,15 @@ Found by a model that tried 0.6.0's console in a browser.
 Found in a test of overload. Each request ran at once on its own goroutine, so thousands of them shared the cores with the clock and with writes, and none was ever refused.
 A request now takes its snapshot, and then runs as a job of the SQL port's line, under the same admission. The snapshot comes first, since a job that waits for the clock leaves the line, and the crowd would form behind it.
 `TestQueriesOverHTTPWaitInTheLineOfSQLAndAreRefusedWithIt`.
+
+Posts also waited behind those queries at the turnstile of the HTTP port, which queries now leave out. One node on one core of a shared machine, with clients that ask again at once, and one writer:
+
+| Clients | Build | Answers a second | Writes' p50 and p99 |
+| --- | --- | --- | --- |
+| 64 | Before | 9,112 and 8,758 | 14 to 17 ms, 49 to 55 ms |
+| 64 | In line | 7,762 and 7,575 | 15 to 18 ms, 50 to 53 ms |
+| 8,000 | Before | 1,215 and 479 | 0.8 to 1.3 s, 1.6 to 2.0 s, and one was refused |
+| 8,000 | In line, and at the turnstile | 5,571, 5,381 and 3,331 | 0.25 to 0.28 s, 0.37 to 0.52 s |
+| 8,000 | In line only, which was chosen | 2,136 and 2,425 | 0.05 s, 0.14 to 0.16 s |
+
+On two cores, 64 clients got 13,059 answers a second in line, and 10,080 before. Without the turnstile, refusals come quicker, and such clients then spend more of the core on them. Writes were put first.

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"shoal/internal/system/durable/reserve"
@@ -208,7 +209,18 @@ type Event struct {
 	Span   keys.Span
 	Node   topology.NodeID
 	Reason string
+	// Tables are those whose rows an audited statement changes. They need cluster version 8.
+	Tables TableNames `cbor:",omitzero"`
 }
+
+// TableNames is a list in one string, so that events can be compared.
+type TableNames string
+
+// NameTables returns the list of some names.
+func NameTables(names ...string) TableNames { return TableNames(strings.Join(names, "\x00")) }
+
+// List returns the names. An empty list has the one name "".
+func (t TableNames) List() []string { return strings.Split(string(t), "\x00") }
 
 // The kinds of event that tell of a node's life.
 const (

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -31,7 +32,7 @@ type eventLog struct {
 
 func sizeOf(e *backend.Event) int {
 	const fixedBytes = 40
-	return fixedBytes + len(e.User) + len(e.Client) + len(e.Text) + len(e.Reason) + len(e.Span.Start) + len(e.Span.End)
+	return fixedBytes + len(e.User) + len(e.Client) + len(e.Text) + len(e.Reason) + len(e.Span.Start) + len(e.Span.End) + len(e.Tables)
 }
 
 // authorOf returns whose room an event takes. Anyone can fail to log in under any name.
@@ -107,7 +108,8 @@ func (l *eventLog) dropOldest() {
 	l.events = l.events[1:]
 }
 
-// boundAuthors follows an event of the given author. With tells, an event of the kind backend.EventDropped stands for those that go.
+// boundAuthors follows an event of the given author. With tells, those go first that have the most like
+// them, and an event of the kind backend.EventDropped stands for them.
 func (l *eventLog) boundAuthors(newest string, tells bool) {
 	if l.byAuthor[newest] > maxLogBytes {
 		l.trim(newest, maxLogBytes-trimBytes, tells)
@@ -124,18 +126,25 @@ func (l *eventLog) boundAuthors(newest string, tells bool) {
 // droppedFormat is the text of an event of the kind backend.EventDropped.
 const droppedFormat = "%d entries up to this time were dropped for lack of room"
 
-// trim drops an author's oldest events, until they take at most that many bytes.
+// trim drops some of an author's events, until the rest take at most that many bytes.
 func (l *eventLog) trim(author string, bytes int, tells bool) {
-	kept, held := make([]backend.Event, 0, len(l.events)), l.byAuthor[author]
+	held, goes := l.byAuthor[author], make([]bool, len(l.events))
+	for _, i := range l.inOrderOfGoing(author, tells) {
+		if l.byAuthor[author] <= bytes {
+			break
+		}
+		goes[i] = true
+		l.count(author, -sizeOf(&l.events[i]))
+	}
+	kept := make([]backend.Event, 0, len(l.events))
 	var last backend.Event
 	var dropped, place int
-	for _, e := range l.events {
-		if authorOf(&e) != author || l.byAuthor[author] <= bytes {
+	for i, e := range l.events {
+		if goes[i] {
+			dropped, last, place = dropped+standsFor(&e), e, len(kept)
+		} else {
 			kept = append(kept, e)
-			continue
 		}
-		l.count(author, -sizeOf(&e))
-		dropped, last, place = dropped+standsFor(&e), e, len(kept)
 	}
 	note := backend.Event{Log: last.Log, At: last.At, Kind: backend.EventDropped, User: author, Text: fmt.Sprintf(droppedFormat, dropped)}
 	// Each trimming must gain room.
@@ -144,6 +153,33 @@ func (l *eventLog) trim(author string, bytes int, tells bool) {
 		l.count(author, sizeOf(&note))
 	}
 	l.events = kept
+}
+
+// inOrderOfGoing returns the positions of an author's events, oldest first. With byLikes, those that have the most newer ones
+// of their kind and table come first, so that no flood pushes out what was done to another table, or was of another kind.
+func (l *eventLog) inOrderOfGoing(author string, byLikes bool) (positions []int) {
+	for i := range l.events {
+		if authorOf(&l.events[i]) == author {
+			positions = append(positions, i)
+		}
+	}
+	if !byLikes {
+		return positions
+	}
+	seen, newerLikes := map[[2]string]int{}, make([]int, len(l.events))
+	for _, i := range slices.Backward(positions) {
+		// The next note takes the place of an earlier one.
+		e, fewest := &l.events[i], math.MaxInt
+		for _, table := range e.Tables.List() {
+			if like := [2]string{e.Kind, table}; e.Kind != backend.EventDropped {
+				fewest = min(fewest, seen[like])
+				seen[like]++
+			}
+		}
+		newerLikes[i] = fewest
+	}
+	slices.SortStableFunc(positions, func(a, b int) int { return cmp.Compare(newerLikes[b], newerLikes[a]) })
+	return positions
 }
 
 // standsFor returns how many entries are lost with an event.

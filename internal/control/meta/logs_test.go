@@ -85,3 +85,40 @@ func TestTheAuditLogSaysHowManyOfAUsersEntriesItHasDropped(t *testing.T) {
 		}
 	}
 }
+
+// survivorsOfFlood returns the texts of some of a user's entries that outlast a flood of theirs.
+func survivorsOfFlood(flood backend.Event, earlier ...backend.Event) (kept []string) {
+	s := newState()
+	s.run(command{Catalog: must(json.Marshal(catalog.Catalog{Version: s.view.Catalog.Version + 1, ClusterVersion: version.V8}))})
+	flood.Text = strings.Repeat("x", 64<<10)
+	events := append(earlier, slices.Repeat([]backend.Event{flood}, 300)...)
+	for i := range events {
+		events[i].Log, events[i].At, events[i].User = backend.AuditedChanges, time.Unix(1e9, 0), "writer"
+	}
+	s.run(command{Events: events})
+	for _, e := range must(restore(s.capture())).currentEvents(backend.AuditedChanges) {
+		if e.Text != flood.Text && e.Kind != backend.EventDropped {
+			kept = append(kept, e.Text)
+		}
+	}
+	return kept
+}
+
+func TestAUsersFloodPushesOutNothingOfAnotherKindOrTable(t *testing.T) {
+	kept := survivorsOfFlood(backend.Event{Kind: "truncate", Tables: backend.NameTables("scratch")},
+		backend.Event{Kind: "truncate", Tables: backend.NameTables("orders"), Text: "another table"},
+		backend.Event{Kind: "truncate", Tables: backend.NameTables("scratch", "parts"), Text: "also another table"},
+		backend.Event{Kind: "delete", Tables: backend.NameTables("scratch"), Text: "another kind"})
+	if len(kept) != 3 {
+		t.Errorf("the log has kept only %q", kept)
+	}
+}
+
+// This is a known issue, so the test is expected to fail. A log of bounded size can only drop entries, or refuse statements.
+func TestAUsersFloodPushesOutNothingOfItsOwnKindAndTable(t *testing.T) {
+	like := backend.Event{Kind: "delete", Tables: backend.NameTables("orders"), Text: "the first"}
+	if survivorsOfFlood(like, like) == nil {
+		t.Skip("expected to fail: only its count is left")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}

@@ -115,11 +115,16 @@ func (c *clientConn) Read(into []byte) (int, error) {
 		return 0, errTooManyHeaders
 	}
 	n, err := c.readOn(into)
-	if c.lines.Load() == 0 && bytes.HasPrefix(into[:n], []byte(http.MethodPost)) {
+	if c.lines.Load() == 0 && isPost(into[:n]) {
 		c.queued = c.cores.AwaitEntry()
 	}
 	c.lines.Add(int64(bytes.Count(into[:n], []byte("\n"))))
 	return n, err
+}
+
+// isPost is given the start of a request. The console's queries wait in the line of SQL instead, so that no post waits behind them.
+func isPost(start []byte) bool {
+	return bytes.HasPrefix(start, []byte(http.MethodPost)) && !bytes.HasPrefix(start, []byte("POST /console/"))
 }
 
 // CloseWrite lets net/http end a reply without resetting the connection.

@@ -7,6 +7,7 @@ import (
 	"shoal/internal/control/balance"
 	"shoal/internal/sql/auth"
 	"shoal/internal/system/monitor"
+	"shoal/internal/values/version"
 )
 
 // ownAdmin adds to the list of nodes what this one lacks, which the others learn by gossip.
@@ -94,6 +95,9 @@ func (n *Node) storeEvent(ctx context.Context, event backend.Event) error {
 func (n *Node) sign(e *backend.Event) {
 	if current := n.meta.Catalog(); e.Log.IsAudit() {
 		e.User, e.Text = auth.WithoutTokens(current, e.User), auth.WithoutTokens(current, e.Text)
+		if current.ClusterVersion < version.V8 {
+			e.Tables = ""
+		}
 	}
 	if e.Node = n.ID(); e.Log == backend.AuditedChanges {
 		n.log.Info("audit", "action", e.Kind, "user", e.User, "client", e.Client, "error", e.Reason)

@@ -206,6 +206,7 @@ func (n *Node) stopClients(grace time.Duration) {
 func (n *Node) handOver(grace time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), grace)
 	defer cancel()
+	n.audit.SendAll()
 	if err := errors.Join(n.meta.Flush(ctx), n.host.Handover(ctx)); err != nil {
 		n.log.Info("stopping without having handed everything over", "error", err)
 	}

@@ -36,7 +36,7 @@ const (
 	Truncate   Action = "truncate"
 	// Delete removes rows.
 	Delete Action = "delete"
-	// Update changes many rows.
+	// Update changes rows.
 	Update Action = "update"
 	// Correction deletes, backfills or frees readings.
 	Correction Action = "correction"
@@ -77,12 +77,17 @@ type Log struct {
 	// pending waits for the next batch. paidUntil is when all batches so far would have left, at one in each attemptGap.
 	pending   []backend.Event
 	paidUntil time.Time
+	// tallies has the routine changes that got no entries of their own, until tallying sends them.
+	tallies  map[attempt]tally
+	tallying *time.Timer
 }
 
 type attempt struct {
-	action      Action
-	name, host  string
-	eachRequest bool
+	action     Action
+	name, host string
+	tables     backend.TableNames
+	// A few small changes must not use up the entries for large ones.
+	eachRequest, isLarge bool
 }
 
 // Entry is what someone did. Its text has no password.
@@ -90,6 +95,8 @@ type Entry struct {
 	Action             Action
 	Name, Client, Text string
 	Err                error
+	// Tables are those whose rows it changes.
+	Tables backend.TableNames
 	// EachRequest marks a login that its protocol repeats with every request. One in a period is enough.
 	EachRequest bool
 
@@ -179,20 +186,32 @@ func (l *Log) Attempt(e Entry) {
 	if l == nil {
 		return
 	}
-	host, _, _ := net.SplitHostPort(e.Client)
-	key := attempt{e.Action, e.Name[:min(len(e.Name), maxNameBytes)], host, e.EachRequest}
-	kind := attempt{action: e.Action, eachRequest: e.EachRequest}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.hasRoomLocked(e, false) {
+		l.queueLocked(e)
+	}
+}
+
+// hasRoomLocked counts an attempt, if the period has room for it.
+func (l *Log) hasRoomLocked(e Entry, isLarge bool) bool {
+	host, _, _ := net.SplitHostPort(e.Client)
+	kind := attempt{action: e.Action, eachRequest: e.EachRequest, isLarge: isLarge}
+	key := kind
+	key.name, key.host, key.tables = e.Name[:min(len(e.Name), maxNameBytes)], host, e.Tables
 	if now := time.Now(); now.Sub(l.since) >= period {
 		l.since, l.repeats, l.totals = now, map[attempt]int{}, map[attempt]int{}
 	}
 	if repeats := l.repeats[key]; repeats == maxRepeats || repeats > 0 && e.EachRequest || l.totals[kind] == maxAttempts {
-		return
+		return false
 	}
 	key.name = strings.Clone(key.name)
 	l.repeats[key]++
 	l.totals[kind]++
+	return true
+}
+
+func (l *Log) queueLocked(e Entry) {
 	if l.pending = append(l.pending, l.event(backend.AuditedAttempts, e)); len(l.pending) == 1 {
 		owed := max(time.Until(l.paidUntil), 0)
 		l.paidUntil = time.Now().Add(owed + attemptGap)
@@ -205,11 +224,13 @@ func (l *Log) sendPending() {
 	batch := l.pending
 	l.pending = nil
 	l.mu.Unlock()
-	l.record(context.Background(), 0, batch...)
+	if len(batch) > 0 {
+		l.record(context.Background(), 0, batch...)
+	}
 }
 
 func (l *Log) event(log backend.Log, e Entry) backend.Event {
-	event := backend.Event{Log: log, Kind: string(e.Action), User: clip(e.Name, maxNameBytes), Client: e.Client, Text: clip(e.Text, maxTextBytes)}
+	event := backend.Event{Log: log, Kind: string(e.Action), User: clip(e.Name, maxNameBytes), Client: e.Client, Text: clip(e.Text, maxTextBytes), Tables: e.Tables}
 	if e.Err != nil {
 		event.Reason = sqlstate.From(e.Err).Code
 	}

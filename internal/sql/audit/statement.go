@@ -1,12 +1,14 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
 	"shoal/internal/values/sqlstate"
 )
@@ -23,9 +25,9 @@ func (a Actor) entry(action Action, text string, err error) Entry {
 	return Entry{Action: action, Name: a.Name, Client: a.Client, Text: text, Err: err}
 }
 
-func (a Actor) announce(ctx context.Context, action Action, text string) (Entry, error) {
+func (a Actor) announce(ctx context.Context, e Entry) (Entry, error) {
 	a.Task.Pause()
-	return a.Log.Announce(ctx, a.entry(action, text, nil))
+	return a.Log.Announce(ctx, e)
 }
 
 // fail gives entries the error that their changes ended with, if any.
@@ -45,6 +47,17 @@ type Statement struct {
 	entries []Entry
 	// routine is the action of a change that a program may make with every write, of which the log keeps only some.
 	routine Action
+	// rows is how many that changes. Its entry has the statement's shape, if that is set, and so none of its values.
+	rows  int
+	shape string
+	// Tables are those whose rows the statement changes. They are set before it has any entry.
+	Tables backend.TableNames
+}
+
+func (s *Statement) entry(by Actor, action Action, text string, err error) Entry {
+	e := by.entry(action, text, err)
+	e.Tables = s.Tables
+	return e
 }
 
 func (s *Statement) has(action Action) bool {
@@ -64,7 +77,7 @@ func (s *Statement) AnnounceText(ctx context.Context, by Actor, action Action, t
 	if s.has(action) {
 		return nil
 	}
-	entry, err := by.announce(ctx, action, text)
+	entry, err := by.announce(ctx, s.entry(by, action, text, nil))
 	s.entries = append(s.entries, entry)
 	return err
 }
@@ -90,20 +103,23 @@ func (s *Statement) AnnounceDeletion(ctx context.Context, by Actor, rows int, so
 		return s.AnnounceText(ctx, by, Delete, fmt.Sprintf("/* %d rows */ %s", rows, source.text()))
 	}
 	if rows > 0 && !s.has(Delete) {
-		s.routine = Delete
+		s.routine, s.rows = Delete, rows
 	}
 	return nil
 }
 
-// NoteUpdate has End log an UPDATE of many rows. A program may make one with every request, so it waits for no entry.
-func (s *Statement) NoteUpdate(rows int) {
-	if rows >= manyRows {
-		s.routine = Update
+// NoteUpdate has End log a change of stored rows. That of a few has no values, which would otherwise outlast their deletion.
+func (s *Statement) NoteUpdate(rows int, shape string) {
+	if rows == 0 {
+		return
+	}
+	if s.routine, s.rows, s.shape = Update, rows, shape; rows >= manyRows {
+		s.shape = ""
 	}
 }
 
 // NoteRoutine has End log a change among the attempts.
-func (s *Statement) NoteRoutine(action Action) { s.routine = action }
+func (s *Statement) NoteRoutine(action Action, rows int) { s.routine, s.rows = action, rows }
 
 // TakeOver moves the entries of a query that runs as a part of this statement, and shares its outcome.
 func (s *Statement) TakeOver(inner *Statement) {
@@ -118,7 +134,7 @@ func (s *Statement) End(ctx context.Context, by Actor, source Source, err error)
 		// It may have been denied before it was parsed.
 		by.Log.Attempt(by.entry(Denied, activity.WithoutSecrets(source.start()), err))
 	} else if s.routine != None {
-		by.Log.Attempt(by.entry(s.routine, activity.WithoutHashes(source.start()), err))
+		by.Log.routine(s.entry(by, s.routine, "", err), s.rows, func() string { return activity.WithoutHashes(cmp.Or(s.shape, source.start())) })
 	}
 	changed, *s = len(s.entries) > 0 && err == nil, Statement{}
 	return changed
@@ -136,7 +152,7 @@ func (t *Transaction) Commit(ctx context.Context, by Actor, save func() error) e
 		return save()
 	}
 	t.Uncommitted = false
-	entry, err := by.announce(ctx, Commit, "")
+	entry, err := by.announce(ctx, by.entry(Commit, "", nil))
 	if err == nil {
 		err = save()
 	}

@@ -333,5 +333,10 @@ func (d *destination) finish(ctx context.Context, manifest *Manifest) error {
 		named = named.Add(time.Microsecond + rand.N(time.Second))
 	}
 	manifest.name = path.Join(manifestsDir, named.UTC().Format(nameLayout))
+	if manifest.auditLog != nil {
+		if err := objects.Write(ctx, d.store, auditObject(manifest.name), manifest.auditLog); err != nil {
+			return err
+		}
+	}
 	return d.lock.whileHeld(ctx, func(ctx context.Context) error { return objects.Write(ctx, d.store, manifest.name, text) })
 }

@@ -89,6 +89,8 @@ type Manifest struct {
 	// name and version are those of the manifest's object.
 	name    string
 	version uint32
+	// auditLog, unless it is nil, is stored beside it.
+	auditLog []byte
 	// loosened has what a restore leaves out of the definitions, since the rows do not pass it.
 	loosened []error
 	// referring has the foreign keys that narrow has taken out, and that refer to a table which it has left.

@@ -151,6 +151,9 @@ func (p *pruning) findUnneeded(ctx context.Context) error {
 			p.drop(info.Name, info.Bytes)
 		}
 	}
+	if err := p.dropAuditLogs(ctx); err != nil {
+		return err
+	}
 	manifests, err := p.store.List(ctx, manifestsDir)
 	if err != nil {
 		return err

@@ -31,7 +31,7 @@ type Options struct {
 	Progress func(done, of int)
 	// Env leads to a bucket.
 	Env objects.Env
-	// NoUsers leaves out users and tokens.
+	// NoUsers leaves out users, tokens and the audit log.
 	NoUsers bool
 	// TakeOver lets a backup follow one of another cluster.
 	TakeOver bool
@@ -88,6 +88,9 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 			_, err := connection.Exec(ctx, "SELECT shoal.note_backup($1)", manifest.TakenAt)
 			return err
 		})
+	}
+	if err == nil && !o.NoUsers {
+		manifest.auditLog, err = readAuditLog(ctx, target)
 	}
 	if err == nil {
 		err = dest.finish(ctx, manifest)

@@ -184,7 +184,7 @@ func withTransfer(run transfer, verb string, options *backup.Options, command *c
 	command.Flags().IntVar(&options.Streams, "streams", options.Streams, "files that are copied at once")
 	// --no-users keeps the hashes of secrets out; that has no gain to measure. It is off because a restored cluster would then let none
 	// of its clients in. Turn it on for a copy that others may read, or for a test cluster. See journal/switches.md.
-	command.Flags().BoolVar(&options.NoUsers, "no-users", false, "leave out users and tokens")
+	command.Flags().BoolVar(&options.NoUsers, "no-users", false, "leave out users, tokens and the audit log")
 	flags := addTargetFlags(command)
 	command.RunE = flags.run(func(command *cobra.Command, target client.Target, args []string) error {
 		var manifest *backup.Manifest
