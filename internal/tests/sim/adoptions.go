@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"time"
@@ -71,13 +72,17 @@ func (r *storedRange) applyAdoption(encoded []byte) command.Result {
 	for _, e := range a.Entries {
 		source := c.backedUp[binary.BigEndian.Uint32(e.ID[:])-1]
 		for _, device := range devicesIn(e.Span) {
-			if source.adoptedAt[device] == 0 {
-				source.adoptedAt[device] = r.last
-			}
+			r.noteFirst(&source.adoptedAt[device])
 		}
 	}
 	r.checkAdoptions()
 	return command.Result{}
+}
+
+// noteFirst sets a stamp to that of the replica's last command, unless another replica has set it.
+func (r *storedRange) noteFirst(stamp *topology.Stamp) {
+	last := r.last
+	r.unlessLeftover(func() { *stamp = cmp.Or(*stamp, last) })
 }
 
 // checkAdoptions demands that the replica names one upload of each file that was adopted before its last command, and never two.

@@ -14,7 +14,7 @@ import (
 // restoreStretch bars a new time for some devices, and tries until that is acknowledged. The time is its place in barredAt.
 func (c *simulation) restoreStretch() {
 	at, step := int64(len(c.barredAt)), &command.Barring{Table: restoredTable}
-	c.barredAt = append(c.barredAt, [deviceCount]topology.Stamp{})
+	c.barredAt = append(c.barredAt, new([deviceCount]topology.Stamp))
 	for device := 1 + c.random.IntN(deviceCount-1); device < deviceCount; device += 1 + c.random.IntN(4) {
 		step.Sensors = append(step.Sensors, command.BarredSensor{Device: deviceKey(device), Name: "a", Stretches: []scan.Window{{From: at, To: at}}})
 	}
@@ -51,9 +51,7 @@ func (r *storedRange) applyBarring(encoded []byte) command.Result {
 		if held := &r.contents[device]; !slices.Contains(held.barred, at) {
 			held.barred = append(slices.Clip(held.barred), at)
 		}
-		if c.barredAt[at][device] == 0 {
-			c.barredAt[at][device] = r.last
-		}
+		r.noteFirst(&c.barredAt[at][device])
 	}
 	r.checkBarred()
 	return command.Result{}

@@ -155,21 +155,21 @@ func (s *scene) starve(n *node, longestPause time.Duration) (end func()) {
 func TestStarvedNodesAreNotTakenForAMissingMajority(t *testing.T) {
 	for name, starved := range map[string][]topology.NodeID{"voters": {1, 2, 3}, "hubs": {firstHub, secondHub}, "all": {1, 2, 3, 4, 5, 6}} {
 		t.Run(name, func(t *testing.T) {
-			codes := map[sqlstate.Code]int{}
-			for seed := range uint64(6) {
-				stageFrom(t, *firstSeed+seed, firstQuiet, func(s *scene) { s.countErrorsWhileStarving(starved, codes) })
-				// Only starved hubs may leave a run without any refusal.
-				if name != "hubs" && codes[sqlstate.Overloaded] == 0 {
-					t.Fatalf("the voters were running slowly, and the errors were %v", codes)
+			t.Parallel()
+			for seed := *firstSeed; seed < *firstSeed+6; seed++ {
+				codes := map[sqlstate.Code]int{}
+				stageFrom(t, seed, firstQuiet, func(s *scene) { s.countErrorsWhileStarving(starved, codes) }, func(s *setup) { s.length = 2 * longestStarving })
+				if codes[sqlstate.Unavailable] > 0 || codes[sqlstate.Overloaded] == 0 {
+					t.Errorf("seed %d: nodes were only running slowly, and the errors were %v", seed, codes)
 				}
-			}
-			if codes[sqlstate.Unavailable] > 0 || codes[sqlstate.Overloaded] == 0 {
-				t.Errorf("every node was running slowly, and the errors were %v", codes)
 			}
 		})
 	}
 }
 
+const longestStarving = 5 * time.Minute
+
+// countErrorsWhileStarving goes on for 15 s, and then until some request has been refused.
 func (s *scene) countErrorsWhileStarving(starved []topology.NodeID, codes map[sqlstate.Code]int) {
 	s.useHubs()
 	var ends []func()
@@ -184,7 +184,9 @@ func (s *scene) countErrorsWhileStarving(starved []topology.NodeID, codes map[sq
 		}
 		return nil
 	})
-	s.clients.sleep(15 * time.Second)
+	for s.clients.sleep(15 * time.Second); codes[sqlstate.Overloaded] == 0 && s.now < longestStarving; {
+		s.clients.sleep(time.Second)
+	}
 	for _, end := range ends {
 		end()
 	}

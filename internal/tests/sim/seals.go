@@ -52,12 +52,27 @@ func (c *simulation) finishFile(file *segmentFile, now topology.Stamp) {
 func (r *storedRange) noteNamed(entries []sealed.Entry) {
 	c := r.store.server.cluster
 	for _, e := range entries {
-		if file := c.fileOf(e.ID); !file.named {
-			if file.named, c.report.Seals = true, c.report.Seals+1; file.deleted {
+		file := c.fileOf(e.ID)
+		deleted := file.deleted
+		r.unlessLeftover(func() {
+			if file.named {
+				return
+			}
+			if file.named, c.report.Seals = true, c.report.Seals+1; deleted {
 				c.failf("range %d names segment %s, which has been deleted", r.id, e.ID)
 			}
-		}
+		})
 	}
+}
+
+func (r *storedRange) noteRetired(entries []sealed.Entry) {
+	r.unlessLeftover(func() {
+		for _, e := range entries {
+			for _, device := range devicesIn(e.Span) {
+				r.store.server.cluster.fileOf(e.ID).retired[device] = true
+			}
+		}
+	})
 }
 
 func (r *storedRange) applySealing(encoded []byte) command.Result {
@@ -72,11 +87,7 @@ func (r *storedRange) applySealing(encoded []byte) command.Result {
 	}
 	r.sealed = next
 	r.noteNamed(s.Added)
-	for _, e := range s.Retired {
-		for _, device := range devicesIn(e.Span) {
-			c.fileOf(e.ID).retired[device] = true
-		}
-	}
+	r.noteRetired(s.Retired)
 	for _, device := range devicesIn(s.Span) {
 		for sensor := 0; sensor < sensorCount && s.Kind == command.Seal; sensor++ {
 			r.contents[device].sealed[sensor] += len(r.unsealed(device, sensor, s.Stamp))
@@ -253,10 +264,16 @@ func (c *simulation) takeCensus() {
 		}
 	}
 	for _, id := range segments.Judge(stamp, nil, nil, []segments.Report{report}, segments.Backups{}).Orders[report.Node].Unnamed {
-		file := c.fileOf(id)
-		file.deleted, c.report.Deletions = true, c.report.Deletions+1
-		if file.named && slices.ContainsFunc(devicesIn(file.span), func(device int) bool { return !file.retired[device] }) {
-			c.failf("a census at %d deletes segment %s, which a range names", stamp, id)
-		}
+		c.deleteFile(c.fileOf(id), stamp)
 	}
+}
+
+// deleteFile is judged once all that replicas have done before it has been noted.
+func (c *simulation) deleteFile(file *segmentFile, census topology.Stamp) {
+	file.deleted, c.report.Deletions = true, c.report.Deletions+1
+	c.after(0, func() {
+		if file.named && slices.ContainsFunc(devicesIn(file.span), func(device int) bool { return !file.retired[device] }) {
+			c.failf("a census at %d deletes segment %s, which a range names", census, file.ID)
+		}
+	})
 }

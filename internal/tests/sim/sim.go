@@ -210,7 +210,7 @@ type simulation struct {
 	files    []*segmentFile
 	backedUp []*backedUpFile
 	// barredAt has, for each restored stretch and device, the stamp at which some replica first listed it, or 0.
-	barredAt [][deviceCount]topology.Stamp
+	barredAt []*[deviceCount]topology.Stamp
 
 	// These stand for the meta range.
 	catalog *catalog.Catalog

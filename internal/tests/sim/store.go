@@ -67,14 +67,18 @@ func (r *storedRange) use() {
 	}
 }
 
-// failUnlessLeftover spares a replica that is about to become a leftover. It may lack a write's postponement, and nobody reads it again.
-func (r *storedRange) failUnlessLeftover(format string, args ...any) {
-	c := r.store.server.cluster
-	c.after(0, func() {
+// unlessLeftover judges what a replica has just done, or takes it for what its range has done, after the present step.
+// A replica that becomes a leftover in that step does not count. It may lack a write's postponement, and nobody reads it again.
+func (r *storedRange) unlessLeftover(count func()) {
+	r.store.server.cluster.after(0, func() {
 		if !r.leftLeftover {
-			c.failf(format, args...)
+			count()
 		}
 	})
+}
+
+func (r *storedRange) failUnlessLeftover(format string, args ...any) {
+	r.unlessLeftover(func() { r.store.server.cluster.failf(format, args...) })
 }
 
 func (r *storedRange) retire() {
