@@ -60,6 +60,7 @@ func TestATruncationHasTimeForItsStepsBetweenDistantNodes(t *testing.T) {
 
 func TestATruncationIsRefusedInTimeAtEachStep(t *testing.T) {
 	tier.Long(t)
+	t.Parallel()
 	t.Run("near", func(t *testing.T) {
 		strikeEachStep(t, 5*time.Millisecond, stayNear, doubt.commitBehindBarrier, func(time.Duration) time.Duration { return 2 * time.Second })
 	})

@@ -59,6 +59,7 @@ func playStalls(t *testing.T, aimed fault) {
 // The longest stall outlasts the keepers' ceilings.
 func TestReadersDoNotNoticeThatAllDisksStall(t *testing.T) {
 	tier.Long(t)
+	t.Parallel()
 	for _, stall := range []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second} {
 		for _, pause := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
 			t.Run(fmt.Sprintf("for %v, with a read every %v", stall, pause), func(t *testing.T) {
@@ -166,6 +167,7 @@ func TestSnapshotsKeepTheirAnswersWhicheverVotersAreKilled(t *testing.T) {
 }
 
 func TestSnapshotsKeepTheirAnswersWhenVotersAreKilledAgainAsTheyStart(t *testing.T) {
+	t.Parallel()
 	lost := restartEachSubset(t, func(c *simulation, n *node, noticed bool) {
 		c.endProcess(n, noticed)
 		c.start(n)

@@ -191,6 +191,7 @@ func increment(ctx context.Context, r *router.Router, counters map[int]int, devi
 // Eight clients, two on each node, each change two of four ranges' rows again and again. None sends a refused request again.
 func TestContendingTransfersAllCommitInTime(t *testing.T) {
 	tier.Long(t)
+	t.Parallel()
 	const nodes, accounts, clients, each = 4, 4, 8, 30
 	for _, delay := range []time.Duration{0, time.Millisecond, 3 * time.Millisecond} {
 		stage(t, nodes, func(s *scene) {
@@ -366,6 +367,7 @@ func TestACommitKeepsItsPlaceAcrossAnotherOfItsRequest(t *testing.T) {
 
 func TestALargeUpdateGetsPastABusyWriterOfOneOfItsRows(t *testing.T) {
 	tier.Long(t)
+	t.Parallel()
 	starved := false
 	stage(t, 3, func(s *scene) {
 		for _, n := range s.nodes {
@@ -411,6 +413,7 @@ func TestALargeUpdateGetsPastABusyWriterOfOneOfItsRows(t *testing.T) {
 }
 
 func TestALargeCommitKeepsItsRankAfterAConflict(t *testing.T) {
+	t.Parallel()
 	stage(t, 3, func(s *scene) {
 		rows := []backend.Mutation{{Table: listTable, Device: deviceKey(1), Old: listRow([]int{7}), New: listRow([]int{1})}}
 		for i := range 2500 {

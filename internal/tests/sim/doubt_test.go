@@ -77,6 +77,7 @@ func (d doubt) lose(device int) (heal func()) {
 // The loss falls on each step of the commit in turn. The audit checks that it took effect in both ranges or in none.
 func TestRowsOfACommitInDoubtCanBeReadInARangeThatHasItsMajority(t *testing.T) {
 	tier.Long(t)
+	t.Parallel()
 	for _, devices := range [][2]int{{1, 5}, {5, 1}} {
 		for _, withCoordinator := range []bool{false, true} {
 			lost, healthy := devices[0], devices[1]
@@ -194,6 +195,7 @@ func TestACoordinatorThatOutsleptItsVerdictClaimsNothing(t *testing.T) {
 
 // The coordinator wakes at each moment in turn, as the meta range returns to a reader of its commit.
 func TestACoordinatorAgreesWithWhatAReaderSettledWithoutIt(t *testing.T) {
+	t.Parallel()
 	for _, reached := range []command.Outcome{command.Ready, command.Confirmed} {
 		for wakes := 990 * time.Millisecond; wakes < 1030*time.Millisecond; wakes += time.Millisecond {
 			stageDoubt(t, func(d doubt) {

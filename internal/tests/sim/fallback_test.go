@@ -37,6 +37,7 @@ func (c *crowd) votersReplies() (sum int) {
 }
 
 func TestALateRangesVotersAreSparedTheReadsThatItsCopiesHold(t *testing.T) {
+	t.Parallel()
 	const stall = 3 * time.Second
 	stageHolders(t, func(c *crowd) {
 		var loads []*traffic
@@ -181,6 +182,7 @@ func TestACrowdOfServersLeavesVotersThatAreLongLateAlmostAlone(t *testing.T) {
 }
 
 func TestCopiesOfARangeThatIsStuckSendItsVotersFewFrames(t *testing.T) {
+	t.Parallel()
 	const stall, span = 12 * time.Second, 8 * time.Second
 	stageStanding(t, func(c *crowd) {
 		var loads []*traffic

@@ -61,6 +61,7 @@ func TestAQuietNodesQueryIsOneMessageAndNoRoundOfTheClock(t *testing.T) {
 }
 
 func TestClientsBarelyNoticeTheLossOfAHub(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*simulation, *node) func(){
 		"killed": func(c *simulation, victim *node) func() {
 			c.crash(victim, true)
@@ -124,6 +125,7 @@ func TestASlowScanHidesNoStepOfTheWallClocksFromAGuess(t *testing.T) {
 
 func TestALostMajorityMultipliesNoMessages(t *testing.T) {
 	tier.Long(t)
+	t.Parallel()
 	const quietNodes, interval, outage = 10, time.Millisecond, 4 * time.Second
 	for _, lost := range [][]topology.NodeID{{2, 3}, {1, 2}, {1, 2, 3}} {
 		t.Run(fmt.Sprint(lost), func(t *testing.T) {

@@ -147,6 +147,7 @@ func TestALargeCommitOutlastsDisksThatHaveJustBecomeSlow(t *testing.T) {
 }
 
 func TestALargeCommitThatWaitsForSlowDisksIsRefusedOnceTheirMajorityIsLost(t *testing.T) {
+	t.Parallel()
 	for spared := range 3 {
 		stage(t, 4, func(s *scene) {
 			voters, end := s.slowVoters(1500 * time.Millisecond)

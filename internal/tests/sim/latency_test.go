@@ -10,6 +10,7 @@ import (
 )
 
 func TestClientsBarelyNoticeTheLossOfAnyNode(t *testing.T) {
+	t.Parallel()
 	losses := map[string]func(*simulation, *node) func(){
 		"killed": func(c *simulation, victim *node) func() {
 			c.crash(victim, true)
@@ -105,6 +106,7 @@ func TestAHotRangesReadsSpreadOverAllItsReplicas(t *testing.T) {
 }
 
 func TestANodeThatReturnsDoesNotWaitForItsOwnStaleReplicas(t *testing.T) {
+	t.Parallel()
 	const victim = 3
 	stage(t, 6, func(s *scene) {
 		s.splitAt(2, 3, 4, 5, 6, 7, 8)

@@ -31,6 +31,7 @@ func (s *scene) slowScans() (capacity int, undo func()) {
 
 func TestManyGatewaysCannotBuryARangesHolders(t *testing.T) {
 	tier.Long(t)
+	t.Parallel()
 	const gateways, length = 12, 2 * time.Second
 	stage(t, 3+gateways, func(s *scene) {
 		capacity, undo := s.slowScans()

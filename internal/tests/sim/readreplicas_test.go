@@ -130,6 +130,7 @@ func TestReadReplicasOutliveAnyFeederWithoutASnapshot(t *testing.T) {
 
 func TestATreeLastsThroughASplitAndAMoveAndIsRebuiltAfterAMerge(t *testing.T) {
 	tier.Long(t)
+	t.Parallel()
 	stageCrowd(t, func(c *crowd) {
 		before := c.snapshots()
 		longest := c.slowest(func() {
@@ -174,6 +175,7 @@ func withoutReadReplicas(s *setup) {
 
 func TestASlowNetworkDoesNotMakeReadReplicasChurn(t *testing.T) {
 	tier.Long(t)
+	t.Parallel()
 	stageCrowd(t, func(c *crowd) {
 		counts := func() (snapshots, switches uint64) {
 			for _, s := range c.servers() {

@@ -153,6 +153,7 @@ func (s *scene) starve(n *node, longestPause time.Duration) (end func()) {
 }
 
 func TestStarvedNodesAreNotTakenForAMissingMajority(t *testing.T) {
+	t.Parallel()
 	for name, starved := range map[string][]topology.NodeID{"voters": {1, 2, 3}, "hubs": {firstHub, secondHub}, "all": {1, 2, 3, 4, 5, 6}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

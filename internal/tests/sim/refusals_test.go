@@ -41,6 +41,7 @@ func TestAClientsPauseIsNotTakenForARangesTrouble(t *testing.T) {
 
 func TestAHubThatHearsNoReplicaPassesAWriteOn(t *testing.T) {
 	tier.Long(t)
+	t.Parallel()
 	for length := 50 * time.Millisecond; length <= 500*time.Millisecond; length += 25 * time.Millisecond {
 		stage(t, firstQuiet, func(s *scene) {
 			s.useHubs()

@@ -100,6 +100,7 @@ func (r *Report) add(other Report) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		first, _ := Run(seed, nil)
 		if second, _ := Run(seed, io.Discard); first != second {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestASlowNodeDoesNotSlowTheOthersClients(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]func(*node){
 		"network": func(n *node) { n.networkDelay = 50 * time.Millisecond },
 		"disk":    func(n *node) { n.diskDelay = 500 * time.Millisecond },

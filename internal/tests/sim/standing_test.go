@@ -249,6 +249,7 @@ func TestACopyThatNobodyReadsGetsFewFramesAndItsFirstReaderWaitsLittle(t *testin
 }
 
 func TestStandingCopiesOutlastTheQuickMoveOfAllTheirVoters(t *testing.T) {
+	t.Parallel()
 	stageStanding(t, func(c *crowd) {
 		c.keepDoing(5*time.Millisecond, (&gateway{simulation: c.simulation, devices: []int{3, 4}}).step)
 		for _, voters := range [][]topology.NodeID{{7, 8, 9}, {10, 11, 12}, {13, 14, 15}, {1, 2, 3}, {7, 8, 9}, {10, 11, 12}} {
