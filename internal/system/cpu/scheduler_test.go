@@ -86,22 +86,34 @@ func TestOnlyTheCostliestWorkWaitsForTheCollector(t *testing.T) {
 }
 
 func TestCheapWorkDoesNotWaitForCostly(t *testing.T) {
+	const tasksOfUser = 20
 	for _, cores := range []int{1, 2, 8} {
 		simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
 			s := New(cores, newRuntime())
 			var total atomic.Int64
-			for range 20 {
+			for range tasksOfUser {
 				tasks.Go(func() { spin(s.Start(ctx, "grafana"), &total) })
 			}
-			// By then they are all costliest.
-			time.Sleep(6 * time.Second)
-			total.Store(0)
-			if took := finish(s.Start(ctx, "grafana"), time.Millisecond); took > time.Millisecond {
-				t.Errorf("on %d cores, a millisecond of work took %v", cores, took)
-			}
 			time.Sleep(time.Second)
-			if used := time.Duration(total.Load()).Round(time.Second / 10); used != time.Duration(s.longCores)*time.Second {
-				t.Errorf("on %d cores, costly tasks worked for %v of a second", cores, used)
+			for second := 1; second <= 6; second++ {
+				backlog := time.Duration(total.Load()) < tasksOfUser*tiers[costly].until
+				before := total.Load()
+				for range 10 {
+					took := finish(s.Start(ctx, "grafana"), time.Millisecond)
+					if took > time.Millisecond {
+						t.Errorf("on %d cores after %d s, a millisecond of work took %v", cores, second, took)
+					}
+					time.Sleep(time.Second/10 - took)
+				}
+				// A lone user's backlog may take the last core too, until its tasks are all costliest.
+				least := time.Duration(s.longCores) * time.Second
+				most := least
+				if backlog {
+					most = time.Duration(cores) * time.Second
+				}
+				if used := time.Duration(total.Load() - before).Round(time.Second / 10); used < least || used > most {
+					t.Errorf("on %d cores after %d s, costly tasks worked for %v of a second", cores, second, used)
+				}
 			}
 		})
 	}
