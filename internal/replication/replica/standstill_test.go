@@ -89,6 +89,15 @@ func TestAYoungSnapshotOutlastsALostLeaderUnlessAVoterIsPausedForOverASecond(t *
 	}
 }
 
+// This is a known issue, so the test is expected to fail. A voter cannot tell such a pause from its machine being restored with its memory.
+func TestAYoungSnapshotOutlastsAPausedVoterAndALostLeader(t *testing.T) {
+	result := newCluster(t, 1, 3, 3).readAcrossPauseAndLostLeader(2 * time.Second)
+	if result == Lost {
+		t.Skip("expected to fail: a pause of 2 s has ended the snapshot")
+	}
+	t.Errorf("the snapshot is in state %d; if it can be read, make this a plain test, and remove the known issue", result)
+}
+
 func (c *cluster) readAcrossPauseAndLostLeader(pause time.Duration) Readability {
 	c.run(time.Second)
 	c.lose = func(_, to topology.NodeID, m message) bool { return to == 1 && m.kind == kindRaft }
