@@ -108,3 +108,18 @@ func TestAReadThatKeepsPausingCountsAsLongWork(t *testing.T) {
 		t.Errorf("the request knows of %v of %v", time.Duration(request.Worked.Load()), task.Worked())
 	}
 }
+
+func TestAWaitForABucketCountsAsLongWorkWhileItLasts(t *testing.T) {
+	for _, forBucket := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			request := backend.WithArrival(t.Context(), backend.ArrivedAt(time.Now()))
+			resume := Files{Task: new(cpu.Task).Fork(request)}.pause(forBucket)
+			defer resume()
+			time.Sleep(backend.LongWork)
+			synctest.Wait()
+			if worked := time.Duration(request.Worked.Load()); (worked >= backend.LongWork) != forBucket {
+				t.Errorf("a wait for a bucket (%t) counts as %v of work", forBucket, worked)
+			}
+		})
+	}
+}
