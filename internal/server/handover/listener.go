@@ -7,6 +7,7 @@
 package handover
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"sync"
@@ -15,8 +16,7 @@ import (
 )
 
 const (
-	// patience bounds each wait for the client or the other node. The node then serves the connection itself.
-	patience = 100 * time.Millisecond
+	usualPatience = 100 * time.Millisecond
 	// maxPending bounds the connections that are being passed, which no lobby counts.
 	maxPending = 32
 )
@@ -31,6 +31,8 @@ type Config struct {
 	HasRoom func() bool
 	// Passes, if set, says from a connection's first bytes whether it may be passed.
 	Passes func(start []byte) bool
+	// Patience bounds each wait for the client or the other node, after which the node serves the connection itself. 0 means 100 ms.
+	Patience time.Duration
 }
 
 // Listener accepts the connections that a port keeps, and those that it is passed.
@@ -57,6 +59,7 @@ func Listen(own *net.TCPListener, config Config) (*Listener, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.Patience = cmp.Or(config.Patience, usualPatience)
 	l := &Listener{config: config, own: own, others: others, accepted: make(chan accepted), pending: make(chan struct{}, maxPending), closed: make(chan struct{})}
 	go l.acceptOwn()
 	go l.acceptOthers()
@@ -109,7 +112,7 @@ func (l *Listener) acceptOwn() {
 		l.pending <- struct{}{}
 		go func() {
 			defer func() { <-l.pending }()
-			if (l.config.Passes == nil || l.config.Passes(peek(conn))) && pass(conn, taker) == nil {
+			if (l.config.Passes == nil || l.config.Passes(peek(conn, l.config.Patience))) && pass(conn, taker, l.config.Patience) == nil {
 				conn.Close()
 			} else {
 				l.deliver(conn, nil)
@@ -124,7 +127,7 @@ func (l *Listener) acceptOthers() {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
-			time.Sleep(patience)
+			time.Sleep(usualPatience)
 			continue
 		}
 		go func() {

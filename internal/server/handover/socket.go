@@ -12,7 +12,7 @@ import (
 )
 
 // peek returns the first bytes that a client sends, if they come soon, and leaves them unread.
-func peek(conn *net.TCPConn) []byte {
+func peek(conn *net.TCPConn, patience time.Duration) []byte {
 	start, count := make([]byte, 64), 0
 	if raw, err := conn.SyscallConn(); err == nil && conn.SetReadDeadline(time.Now().Add(patience)) == nil {
 		// Whoever serves the connection meets any failure again.
@@ -26,7 +26,7 @@ func peek(conn *net.TCPConn) []byte {
 }
 
 // pass sends a socket once its taker has shown, with one byte, that it is running.
-func pass(conn *net.TCPConn, name string) error {
+func pass(conn *net.TCPConn, name string, patience time.Duration) error {
 	taker, err := net.DialUnix("unix", nil, address(name))
 	if err != nil {
 		return err

@@ -59,6 +59,8 @@ type Config struct {
 	TLS           TLSMode
 	// PassClients has the node pass the connections that it accepts to its server, if that is on the same host.
 	PassClients bool
+	// PassPatience replaces the moment for which such a connection waits for its client's first bytes, and for the server.
+	PassPatience time.Duration
 	// AnchorDir holds a note of how far the log went, and should not be rolled back with Dir. On the
 	// real disk the node finds a place if it is empty.
 	AnchorDir string

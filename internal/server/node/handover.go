@@ -29,12 +29,15 @@ func (n *Node) passToServer(role *roleKeeper, kind string, p *port, passes func(
 	if p.secured(n.config.TLS, n.keys.ServerTLS()) != nil {
 		kind += "+tls"
 	}
-	listener, err := handover.Listen(p.open(), handover.Config{Name: kind + "/" + n.peerPort.advertised, Passes: passes, HasRoom: p.lobby.HasSeats, Taker: func() string {
+	taker := func() string {
 		if server, known := n.meta.View().Node(role.homeServer()); known {
 			return kind + "/" + server.PeerAddress
 		}
 		return ""
-	}})
+	}
+	listener, err := handover.Listen(p.open(), handover.Config{
+		Name: kind + "/" + n.peerPort.advertised, Taker: taker, HasRoom: p.lobby.HasSeats, Passes: passes, Patience: n.config.PassPatience,
+	})
 	if err == nil {
 		n.onClose(func() { _ = listener.Close() }) // Its server may have closed it.
 	}

@@ -8,17 +8,17 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/server/node"
 )
 
 func TestClientsThatWerePassedToAHubCannotTell(t *testing.T) {
-	c, _, quiet := startWithHubs(t, func(config *node.Config) { config.PassClients = true })
-	var slot int
+	c, _, quiet := startWithHubs(t, func(config *node.Config) { config.PassClients, config.PassPatience = true, time.Minute })
+	slot := quiet[len(quiet)-1]
 
 	web := http.Client{Transport: new(http.Transport)}
 	defer web.CloseIdleConnections()
@@ -37,19 +37,14 @@ func TestClientsThatWerePassedToAHubCannotTell(t *testing.T) {
 		}
 		return string(text)
 	}
-	// A node keeps a connection that it cannot pass on in a moment, so each try takes a node that has yet to serve any.
-	var client *pgx.Conn
-	for posts := 1; client == nil || c.Node(slot).Router().Stats().Own > 0; posts++ {
-		if posts > len(quiet)/2 {
-			t.Fatal("the nodes make their clients' requests themselves")
-		}
-		slot = quiet[len(quiet)-posts]
-		client = c.Connect(slot)
-		ask(http.MethodPost, "/write", fmt.Sprintf("readings,plant=p,line=l,device=d%d s=1", posts), http.StatusNoContent)
-		var count int
-		if err := client.QueryRow(t.Context(), `SELECT count(*) FROM readings`).Scan(&count); err != nil || count != posts {
-			t.Fatalf("there are %d of %d readings, and the error is %v", count, posts, err)
-		}
+	client := c.Connect(slot)
+	ask(http.MethodPost, "/write", "readings,plant=p,line=l,device=d s=1", http.StatusNoContent)
+	var count int
+	if err := client.QueryRow(t.Context(), `SELECT count(*) FROM readings`).Scan(&count); err != nil || count != 1 {
+		t.Fatalf("there are %d readings, and the error is %v", count, err)
+	}
+	if own := c.Node(slot).Router().Stats().Own; own > 0 {
+		t.Fatalf("the node has made %d of its clients' requests itself", own)
 	}
 	if metrics := ask(http.MethodGet, "/metrics", "", http.StatusOK); !strings.Contains(metrics, "shoal_router_routed_total 0\n") {
 		t.Error("a connection that had been passed on gave the hub's metrics")
