@@ -108,8 +108,6 @@ func TestZeroIsBadOnceItsSensorHasSentTheGoodCodeOfDA(t *testing.T) {
 }
 
 func TestARefusedLineIsKeptAndCounted(t *testing.T) {
-	// The meta range has 2 s to send megabytes of lines.
-	tier.NoRace(t)
 	cluster := nodetest.Start(t, 3)
 	reader, token := cluster.Connect(1), "Token "+cluster.Keys.Admin.Token
 	const noLine, twoLines = "readings,plant=p01,device=chiller1 value=21.5", "cpu note=\"a\nb\""
@@ -120,8 +118,14 @@ func TestARefusedLineIsKeptAndCounted(t *testing.T) {
 	}
 	awaitText(t, reader, "SELECT line FROM shoal.refused_lines WHERE node_id = 1 AND client LIKE '127.%'", twoLines+"; "+noLine+`; \xFF`)
 	awaitText(t, reader, "SELECT reason FROM shoal.refused_lines WHERE line LIKE '%chiller%'", `tag "line" is missing`)
+	// Under the race detector the meta range cannot send megabytes of lines in its 2 s, so all but one of each post are short there.
+	long := strings.Repeat("x", 3000) + "\n"
+	flood := strings.Repeat(long, 1000)
+	if tier.DetectsRaces {
+		flood = long + strings.Repeat("x\n", 999)
+	}
 	for range 12 {
-		send(t, "POST", cluster.HTTPURL(0)+"/write", strings.Repeat(strings.Repeat("x", 3000)+"\n", 1000), "Authorization", token)
+		send(t, "POST", cluster.HTTPURL(0)+"/write", flood, "Authorization", token)
 	}
 	awaitText(t, reader, "SELECT count(*) BETWEEN 2000 AND 6000, max(length(line)) FROM shoal.refused_lines", "t 2048")
 	awaitText(t, reader, "SELECT count(*) FROM shoal.events WHERE kind = 'split'", "1")
