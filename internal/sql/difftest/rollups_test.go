@@ -27,14 +27,15 @@ var rollups = map[string][2]string{
 }
 
 // summaries has the columns of a roll-up of summaries, and what PostgreSQL computes in their place from each reading and the next.
+// It adds times up as numeric: as floats, two equal integrals can differ in their last bit, and a UNION then keeps both.
 var summaries = [][3]string{
 	{"value exact", "last_val(time_weight('linear', ts, value))", "last(value, ts)"},
-	{"held rounded", "integral(time_weight('locf', ts, value))", "coalesce(sum(value * seconds), 0)"},
-	{"sloped rounded", "integral(time_weight('linear', ts, value))", "coalesce(sum((value + next) / 2 * seconds), 0)"},
+	{"held rounded", "integral(time_weight('locf', ts, value))", "coalesce(sum(value::numeric * seconds), 0)::float8"},
+	{"sloped rounded", "integral(time_weight('linear', ts, value))", "coalesce(sum(((value + next) / 2)::numeric * seconds), 0)::float8"},
 	{"made rounded", "delta(counter_agg(ts, value))", "coalesce(sum(CASE WHEN next < value THEN next ELSE next - value END), 0)"},
 	{"resets int", "num_resets(counter_agg(ts, value))", "count(*) FILTER (WHERE next < value)"},
-	{"ran rounded", "date_part('epoch', duration_in(state_agg(ts, value), 1))", "coalesce(sum(seconds) FILTER (WHERE value = 1), 0)"},
-	{"high rounded", "date_part('epoch', duration_in(state_agg(ts, CASE WHEN value > 4 THEN 'above the limit' ELSE '' END), 'above the limit'))", "coalesce(sum(seconds) FILTER (WHERE value > 4), 0)"},
+	{"ran rounded", "date_part('epoch', duration_in(state_agg(ts, value), 1))", "coalesce(sum(seconds) FILTER (WHERE value = 1), 0)::float8"},
+	{"high rounded", "date_part('epoch', duration_in(state_agg(ts, CASE WHEN value > 4 THEN 'above the limit' ELSE '' END), 'above the limit'))", "coalesce(sum(seconds) FILTER (WHERE value > 4), 0)::float8"},
 }
 
 const oeeBucket, oeeFinite = "time_bucket('8 hours', ts, 'Europe/Berlin')", "abs(value) < 1e9"
@@ -47,7 +48,7 @@ func oeeRollup() (rollup [2]string, plain string) {
 		rollup[0], rollup[1], plain = rollup[0]+", "+s[0], rollup[1]+", "+s[1]+name, plain+", "+s[2]+name
 	}
 	rollup[1] += " FROM rolled WHERE " + oeeFinite + " GROUP BY 1, 2, 3, 4, 5"
-	return rollup, plain + ` FROM (SELECT *, lead(value) OVER w AS next, date_part('epoch', lead(ts) OVER w - ts) AS seconds FROM rolled WHERE ` + oeeFinite +
+	return rollup, plain + ` FROM (SELECT *, lead(value) OVER w AS next, extract(epoch FROM lead(ts) OVER w - ts) AS seconds FROM rolled WHERE ` + oeeFinite +
 		" WINDOW w AS (PARTITION BY plant, line, device, sensor, " + oeeBucket + " ORDER BY ts)) r GROUP BY 1, 2, 3, 4, 5"
 }
 
@@ -87,7 +88,7 @@ func createRollups(t *testing.T, url, format string) {
 func reviseRolled(t *testing.T, url string, isShoal bool) {
 	conn, statements := connect(t, url), []string{
 		"DELETE FROM rolled WHERE value IN (1, 4) AND device = 'd02'",
-		"INSERT INTO rolled SELECT plant, line, device, sensor, ts + interval '1 second', 1 FROM readings WHERE value = 3 ON CONFLICT DO NOTHING",
+		"INSERT INTO rolled SELECT plant, line, device, sensor, ts + interval '1 microsecond', 1 FROM readings WHERE value = 3 ON CONFLICT DO NOTHING",
 		"INSERT INTO rolled SELECT plant, line, device, sensor, ts, 0 FROM readings WHERE value = 5 AND line = 'l1' ON CONFLICT (plant, line, device, sensor, ts) DO UPDATE SET value = excluded.value",
 	}
 	if isShoal {
