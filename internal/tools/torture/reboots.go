@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -14,22 +15,37 @@ import (
 // rebootMargin widens a reboot by how far ahead a range closes stamps, and how long a write can be in flight.
 const rebootMargin = 2 * time.Second
 
-// rebootLog knows when each machine has rebooted. Any goroutine may use it.
+// leadersStand is how long a listing of the ranges' leaders is believed.
+const leadersStand = 250 * time.Millisecond
+
+// rebootLog knows when each machine has rebooted, and whether it was leading. Any goroutine may use it.
 type rebootLog struct {
 	mutex sync.Mutex
 	spans []rebootSpan
+	// leaders has one for each range, or 0 where none was known, as asked at listedAt.
+	leaders  []int
+	listedAt time.Time
 }
 
 // rebootSpan lasts from a power cut until its node serves again. until is zero meanwhile.
 type rebootSpan struct {
 	node        int
 	from, until time.Time
+	// mayHaveLed is false if every range had just been seen with another leader.
+	mayHaveLed bool
+}
+
+func (r *rebootLog) noteLeaders(leaders []int, asked time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.leaders, r.listedAt = leaders, asked
 }
 
 func (r *rebootLog) begin(node int, at time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.spans = append(r.spans, rebootSpan{node: node, from: at})
+	mayHaveLed := at.Sub(r.listedAt) > leadersStand || slices.Contains(r.leaders, node) || slices.Contains(r.leaders, 0)
+	r.spans = append(r.spans, rebootSpan{node: node, from: at, mayHaveLed: mayHaveLed})
 }
 
 // end ends all that are under way.
@@ -43,24 +59,43 @@ func (r *rebootLog) end(at time.Time) {
 	}
 }
 
-// twoAround reports whether two machines were rebooting at about one moment. The second promise lets a snapshot of that moment end.
-func (r *rebootLog) twoAround(moment time.Time) bool {
+// leaderAndAnotherAround reports whether two machines were rebooting at about one moment, of which one had led a range.
+// The second promise lets a snapshot of that moment end.
+func (r *rebootLog) leaderAndAnotherAround(moment time.Time) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	nodes := map[int]bool{}
+	nodes, leaderLost := map[int]bool{}, false
 	for _, s := range r.spans {
 		if moment.After(s.from.Add(-rebootMargin)) && (s.until.IsZero() || moment.Before(s.until.Add(rebootMargin))) {
-			nodes[s.node] = true
+			nodes[s.node], leaderLost = true, leaderLost || s.mayHaveLed
 		}
 	}
-	return len(nodes) >= 2
+	return len(nodes) >= 2 && leaderLost
+}
+
+// watchLeaders keeps listing the ranges' leaders, so that a power cut need not wait for that.
+func (a *arena) watchLeaders(stop context.Context) {
+	for runner.Sleep(stop, leadersStand/5) {
+		asked := time.Now()
+		limited, cancel := context.WithTimeout(stop, leadersStand)
+		result, err := a.clients.Query(limited, a.anyNode().index, "SELECT coalesce(leader, 0) FROM shoal.ranges")
+		cancel()
+		if err != nil {
+			continue
+		}
+		var leaders []int
+		for _, row := range result.Rows {
+			leaders = append(leaders, int(integer(row[0])))
+		}
+		a.reboots.noteLeaders(leaders, asked)
+	}
 }
 
 // powerOff is kill for machines that also lose their shared memory.
 func powerOff(nodes ...*node) {
 	for _, n := range nodes {
 		n.FindMemory()
-		n.arena.reboots.begin(n.index, time.Now())
+		n.arena.reboots.begin(n.Member(), time.Now())
 	}
 	kill(nodes...)
 	for _, n := range nodes {
@@ -73,6 +108,11 @@ func powerOff(nodes ...*node) {
 // reboot expects service with no operator while the machines reboot in turn, and once all have returned from a power cut.
 // After one from which a machine does not return, it expects refusals until the operator has done what they say.
 func (l *lap) reboot(ctx context.Context) error {
+	var watcher sync.WaitGroup
+	watching, stop := context.WithCancel(ctx)
+	watcher.Go(func() { l.watchLeaders(watching) })
+	defer watcher.Wait()
+	defer stop()
 	for _, n := range l.nodes {
 		if err := l.step(ctx, fmt.Sprint("power off ", n), func() { powerOff(n) }); err != nil {
 			return err

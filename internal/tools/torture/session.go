@@ -67,7 +67,7 @@ func (n *node) expectDocumented(err error, what string, expected ...string) {
 
 // judgeSnapshot checks that a snapshot has not ended early.
 func (s session) judgeSnapshot(began time.Time, err error) {
-	if age := time.Since(began); client.Code(err) == pgerrcode.SnapshotTooOld && age < snapshotLife && !s.node.arena.reboots.twoAround(began) {
+	if age := time.Since(began); client.Code(err) == pgerrcode.SnapshotTooOld && age < snapshotLife && !s.node.arena.reboots.leaderAndAnotherAround(began) {
 		s.node.arena.violated("%v lost a snapshot after only %v, which is a known issue only if a range's leader and another voter have rebooted: %v", s.node, age, err)
 	}
 }
