@@ -46,7 +46,7 @@ var (
 		"ddl": {"42P01"}, "catalog read": {"42P01", "0A000"},
 		"access post": {"401"}, Script + "message": {"22012"}, Long + "hold": {"72000"}, "changes": {"72000", "55000"},
 		Long + "roll-up step": {"55000", "42P01"}, "rename": {"42P01", "42P07"}, "old name": {"42P01"}, "renamed insert": {"23000", "42P01"},
-		"copy read": {"42P01"}, "hasty write": {"57014"}, "unheld": {"0A000"}}
+		"copy read": {"42P01"}, "hasty write": {"57014"}, "unheld": {"0A000"}, "advisory": {"55P03"}, "purse": {"23514"}}
 )
 
 // LargeWrite names the requests that are exempt from the time limits.

@@ -28,6 +28,7 @@ var Workloads = map[string]func(*traffic.Run) *traffic.Work{
 	"cursors": newCursors, "local": newLocal, "grants": newGrants, "unblocked": newUnblocked,
 	"additions": newAdditions, "unheld": newUnheld, "relayed": newRelayed, "erase": newErase, "mqtt": newMQTT, "cold": newCold,
 	"resends": newResends, "changes": newChanges, "rules": newRules, "moments": newMoments, "tree": newTree,
+	"forupdate": newForUpdate, "advisory": newAdvisory, "checks": newChecks, "summaries": newSummaries, "byplant": newByPlant, "kafka": newKafka,
 }
 
 // newTree sends nothing. It makes a run inconclusive unless some server has fed another.

@@ -1,7 +1,9 @@
 package loads
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"shoal/internal/tools/torture/mix/fleet"
@@ -19,6 +21,15 @@ func TestALoadFailsOnAWrongReplyAndOnlyThen(t *testing.T) {
 			s.Steps(w, 0, 1)
 			s.Audited(w)
 		}
+	}
+	// A third transaction is refused.
+	twoTurns := func(s *mixtest.StandIn, w *traffic.Work, reply string) {
+		s.On("pg_try", "t")
+		s.On("count(*)", "0")
+		s.On("COMMIT", "", "", "!40001")
+		s.On("SELECT id", reply)
+		s.Steps(w, 0, 3)
+		s.Audited(w)
 	}
 	for _, c := range []struct {
 		load    string
@@ -97,6 +108,24 @@ func TestALoadFailsOnAWrongReplyAndOnlyThen(t *testing.T) {
 		}, []reply{{"whole", "600000 180000300000, 600000 180000300000", ""}, {"a device left out", "600000 180000300000", "cold"}, {"only what is in memory", "600000 180000300000, 1 600000", "cold"}}},
 		{"mqtt", func(s *mixtest.StandIn, w *traffic.Work, reply string) { s.On("SELECT reason", reply); s.Finished(w) },
 			[]reply{{"none kept apart", "", ""}, {"one overtaken", "late", "rejected"}}},
+		{"kafka", func(s *mixtest.StandIn, w *traffic.Work, reply string) { s.On("SELECT reason", reply); s.Finished(w) },
+			[]reply{{"none kept apart", "", ""}, {"one with no usable time", "doubtful", "rejected"}}},
+		{"kafka", func(s *mixtest.StandIn, w *traffic.Work, reply string) { s.On("consumed", reply); s.Steps(w, 2, 1) },
+			[]reply{{"nothing yet", "", ""}, {"a record that was never sent", "p0 l0 d002 2 2", "published"}}},
+		{"byplant", func(s *mixtest.StandIn, w *traffic.Work, reply string) {
+			s.On("shifts", strings.Replace(reply, "own", fmt.Sprint("p", s.Rand(0).IntN(fleet.Devices)/fleet.PerPlant), 1))
+			s.Steps(w, 0, 1)
+		}, []reply{{"its own plant", "own", ""}, {"another too", "own, other", "byplant"}, {"its former one", "other", "byplant"}, {"none", "", "byplant"}}},
+		{"summaries", read("SELECT"), []reply{
+			{"all three", "p0 l0 d000 3 6", ""}, {"a bucket is missing", "", "summaries"}, {"the kinds disagree", "p0 l0 d000 3 0", "summaries"}}},
+		{"checks", func(s *mixtest.StandIn, w *traffic.Work, reply string) {
+			s.On("UPDATE", "!23514")
+			read("min(coins)")(s, w, reply)
+		}, []reply{{"sound", "0 40", ""}, {"overdrawn", "-1 40", "check"}, {"half a transfer", "0 37", "check"}}},
+		{"forupdate", twoTurns, []reply{
+			{"in turn", "1 0, 2 1", ""}, {"both at once", "1 0, 2 0", "forupdate"}, {"a commit is lost", "1 0", "lost"}, {"a refused one is there", "1 0, 2 1, 3 2", "ghost"}}},
+		{"advisory", twoTurns, []reply{
+			{"in turn", "1 0, 2 1", ""}, {"both at once", "1 0, 2 0", "advisory"}, {"a commit is lost", "2 0", "lost"}, {"a refused one is there", "1 0, 2 1, 3 2", "ghost"}}},
 	} {
 		for _, reply := range c.replies {
 			s := mixtest.NewStandIn(t)

@@ -3,7 +3,6 @@ package loads
 import (
 	"context"
 	"fmt"
-	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,7 +11,6 @@ import (
 	"shoal/internal/tools/torture/mix/fleet"
 	"shoal/internal/tools/torture/mix/traffic"
 	"shoal/internal/tools/torture/record"
-	"shoal/internal/tools/torture/runner"
 )
 
 // newLocks inserts into a table while transactions that lock it move its rows to another, or its values to another column.
@@ -79,51 +77,4 @@ func newLocks(r *traffic.Run) *traffic.Work {
 	return &traffic.Work{Schema: []string{"CREATE TABLE IF NOT EXISTS @inbox " + columns, "CREATE TABLE IF NOT EXISTS @other " + columns, "CREATE TABLE IF NOT EXISTS @kept " + columns},
 		Clients: []traffic.Client{{Copies: 3, Pause: 120 * time.Millisecond, Step: add}, {Copies: 2, Pause: 900 * time.Millisecond, Step: change}, {Copies: 2, Pause: 300 * time.Millisecond, Step: func(ctx context.Context, w *traffic.Writer) { _ = audit(ctx, w.AnyNode()) }}},
 		Audit:   audit, BackingUp: begin, Needs: []string{"locked read", "locking change 0", "locking change 1", "locking change 2", "locking change 3"}}
-}
-
-// newPlants limits a user to one plant after another, and reads at once in a session that is open on any node.
-func newPlants(r *traffic.Run) *traffic.Work {
-	sessions, turn := map[*traffic.Node]*traffic.Slot{}, 0
-	var done []int
-	step := func(ctx context.Context, w *traffic.Writer) {
-		turn++
-		plant, _, _ := r.Fleet.Key(w.Rand.IntN(fleet.Devices))
-		n := w.AnyNode()
-		if n.Paused.On() {
-			return
-		}
-		if res, err := r.SQL(ctx, "limit", n, "SELECT shoal.limit_to_plants('@guest', ARRAY['%s']) AS turn%d", plant, turn); traffic.OutcomeOf(res, err) == record.Unknown {
-			runner.Sleep(ctx, 15*time.Second) // It may still take effect.
-			return
-		} else if err != nil {
-			return
-		}
-		done, n = append(done, turn), w.AnyNode()
-		if sessions[n] == nil {
-			sessions[n] = &traffic.Slot{Simple: n.ID%2 == 0}
-		}
-		u, _ := url.Parse(n.SQLURL) // The runner has parsed it before.
-		u.User = url.UserPassword(r.Named("@guest"), "guest")
-		if res, err := sessions[n].Exec(ctx, u.String(), "SELECT plant FROM work_orders UNION SELECT plant FROM readings GROUP BY 1"); err == nil {
-			if r.Count("limited read"); len(res.Rows) != 1 || res.Rows[0][0] != plant {
-				r.Violate("plants", "node %d at %v shows %v to a user of %s", n.ID, r.Now(), res.Rows, plant)
-			}
-		}
-	}
-	finish := func(ctx context.Context) error {
-		return traffic.Retry(ctx, func() error {
-			res, err := r.SQL(ctx, "setup", r.Nodes[0], "SELECT split_part(statement, ' AS turn', 2) FROM shoal.audit_log WHERE statement LIKE '%%limit_to_plants%% AS turn%%'")
-			logged := firstColumn(res.Rows)
-			for _, turn := range done {
-				if err == nil && !logged[int64(turn)] {
-					r.Violate("unlogged", "the audit log lacks the acknowledged limit %d", turn)
-				}
-			}
-			return err
-		})
-	}
-	return &traffic.Work{Prepare: func(ctx context.Context) error {
-		_, err := r.SQL(ctx, "setup", r.Nodes[0], "CREATE USER @guest PASSWORD 'guest'")
-		return err
-	}, Clients: []traffic.Client{{Copies: 1, Pause: 200 * time.Millisecond, Step: step}}, Finish: finish, Needs: []string{"limited read"}}
 }
