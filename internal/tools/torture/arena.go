@@ -91,8 +91,9 @@ func startArena(ctx context.Context, config Config, dir string, nodes int, args 
 	}
 	target := client.Target{Token: a.cluster.Token, CAFile: a.cluster.CA}
 	for i, n := range a.nodes {
-		n.Node = a.cluster.Nodes[i]
+		n.Node, n.SyncDelay = a.cluster.Nodes[i], config.SyncDelay
 		n.HeedEffects()
+		n.must(n.ClearEffects())
 		target.Nodes = append(target.Nodes, client.Node{SQLURL: n.SQLURL, HTTPURL: n.HTTPURL})
 	}
 	if err = a.cluster.RestartEach(ctx, recoveryTime); err == nil {

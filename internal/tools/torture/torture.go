@@ -46,6 +46,8 @@ type Config struct {
 	Duration time.Duration
 	// ErrorLimit is the time within which an explicit error must come.
 	ErrorLimit time.Duration
+	// SyncDelay is added to every sync, for a Dir that is in memory.
+	SyncDelay time.Duration
 	// KeepGoing runs further laps after one that broke a promise.
 	KeepGoing bool
 	// BasePort is the first of the cluster's ports; 0 picks free ones.

@@ -39,6 +39,7 @@ func runScenarios(t *testing.T, bucket string, scenarios ...string) {
 			err := torture.Run(t.Context(), torture.Config{
 				Program: clitest.Program(t), Dir: os.TempDir(), Scenarios: []string{scenario}, Seed: rand.Uint64N(1_000_000_000),
 				Bucket: bucket, Nodes: 4, Duration: 10 * time.Second, ErrorLimit: 4 * torture.PromisedErrorLimit, Output: t.Output(),
+				SyncDelay: clitest.SyncDelay,
 			})
 			if err != nil {
 				t.Error(err)

@@ -55,7 +55,7 @@ func (m *Machine) changeEffects(change func()) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	change()
-	var sum Effect
+	sum := Effect{SyncDelayMillis: m.SyncDelay.Milliseconds()}
 	for _, e := range m.effects {
 		sum.DropTo = append(sum.DropTo, e.DropTo...)
 		sum.NetDelayMillis += e.NetDelayMillis

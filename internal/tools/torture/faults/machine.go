@@ -20,6 +20,8 @@ import (
 // Machine is a node as faults reach it.
 type Machine struct {
 	*runner.Node
+	// SyncDelay is what each sync takes more with no effect. It holds from the first change of the effects.
+	SyncDelay time.Duration
 	// Paused lasts while the node cannot be blamed for its silence.
 	Paused Spell
 	// shared holds the files in /dev/shm that any of its processes was seen to map.
