@@ -214,6 +214,17 @@ The runs `bench`, `rollback`, `rules`, `tables`, `grants`, `byhand`, `cursors`, 
 A step gives just that picture. The store's window moves with its clock, and the generator's does not, so a count lacks its oldest reading. Every example was a prepared query.
 Pauses give nothing of the kind. That the machine's clock did step in those five runs cannot be shown any more, but the generator now says so beside a wrong answer.
 
+A third attempt (K825) was made on 0.7.0, on a shared machine. Two nodes on one core were restarted before each run, and offered 26,000 queries a second for 20 s.
+
+| Fault | Answers checked | Wrong |
+| --- | --- | --- |
+| None, in three runs | 758,641 | 0 |
+| The generator stops six times, for 0.1 to 0.6 s | 235,962 | 0 |
+| The nodes' wall clocks step 30 ms forward | 256,660 | 1,776. The examples are prepared queries, one too low |
+
+A step under the generator alone can change nothing, since it reads the wall clock once and then counts monotonic time. So a step of the machine's clock is a step of the nodes' alone, as in the last row.
+A reply's time is read after the reply, so no delay in the generator can make a count seem too low. No other cause was found.
+
 ### Changed tests
 
 Their second reading found no assertion of a fault test gone. Three changes make a test easier.

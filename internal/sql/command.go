@@ -119,7 +119,7 @@ func withoutPosition(err error) error {
 }
 
 func (p *planner) planExecute(node *pg.ExecuteStmt) {
-	p.needs = bind.NeedsData
+	p.needs, p.executes = bind.NeedsData, node.Name
 	p.borrowedColumns = func(s *Session) []Column {
 		if executed := s.statements[node.Name]; executed != nil {
 			return executed.Columns

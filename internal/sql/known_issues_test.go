@@ -5,8 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/version"
 )
 
@@ -19,25 +22,6 @@ func expectToFail(t *testing.T, shows bool, symptom string) {
 		t.Skip("expected to fail: " + symptom)
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")
-}
-
-func TestARecoveryKnowsOfARewriteFromBeforeFinalizingWhoseTableWasRenamed(t *testing.T) {
-	c := sqltest.New(t)
-	s := c.Session(t)
-	setClusterVersion(t, c, version.V7)
-	s.Must("CREATE TABLE jobs (id int PRIMARY KEY, hours int); INSERT INTO jobs VALUES (1, 1)")
-	former := c.Catalog().Tables["jobs"]
-	noted := c.Catalog().Clone()
-	noted.NoteFormer(former)
-	isKnown := func() bool {
-		recalled := c.Catalog().WithRewrites([]string{noted.Events[len(noted.Events)-1].Reason})
-		return slices.Contains(recalled.FormerIDs(), former.ID)
-	}
-	if s.Must("ALTER TABLE jobs ALTER hours TYPE numeric"); !isKnown() {
-		t.Fatal("the rewrite is unknown even under the table's own name")
-	}
-	s.Must("ALTER TABLE jobs RENAME TO tasks")
-	expectToFail(t, !isKnown(), "a survivor that missed the rewrite would free the rows as a dropped table's")
 }
 
 func TestAnOldRollUpOfMonthsWithFrozenPartsAgreesWithItsAuthorsText(t *testing.T) {
@@ -62,22 +46,6 @@ func TestDroppingASerialsDefaultKeepsItsSequence(t *testing.T) {
 	expectToFail(t, err != nil, "the sequence is gone")
 }
 
-func TestATableKeepsItsOIDThroughATruncation(t *testing.T) {
-	const oid = "SELECT oid FROM pg_class WHERE relname = 'orders'"
-	s := sqltest.New(t).Session(t)
-	s.Must("CREATE TABLE orders (id int PRIMARY KEY)")
-	before := s.Must(oid).String()
-	s.Must("TRUNCATE orders")
-	expectToFail(t, s.Must(oid).String() != before, "it has another")
-}
-
-func TestATableCannotTakeTheNameOfASequence(t *testing.T) {
-	s := sqltest.New(t).Session(t)
-	s.Must("CREATE TABLE orders (id serial PRIMARY KEY)")
-	_, err := s.Run("CREATE TABLE orders_id_seq (n int)")
-	expectToFail(t, err == nil, "both have it")
-}
-
 func TestAFunctionAndAConditionThroughAGrantedViewReadSummaries(t *testing.T) {
 	const query = "EXPLAIN SELECT time_bucket('1 hour', ts), avg(value) FROM named WHERE name = 'press' GROUP BY 1"
 	_, admin, contractor := withContractor(t, `CREATE TABLE names (device text PRIMARY KEY, name text);
@@ -86,4 +54,46 @@ func TestAFunctionAndAConditionThroughAGrantedViewReadSummaries(t *testing.T) {
 		t.Fatalf("the admin's plan is\n%s", plan)
 	}
 	expectToFail(t, !strings.Contains(contractor.Must(query).String(), "Summarize"), "it reads single readings")
+}
+
+func TestAFeedsNewColumnIsStoredBeforeItsValuesIfANodeGoesBackMeanwhile(t *testing.T) {
+	c := sqltest.New(t)
+	c.Program.Newest = version.V8
+	setClusterVersion(t, c, version.V7)
+	s := c.Session(t)
+	s.Must(ordersWithFeed)
+	s.Must("BEGIN; ALTER TABLE orders ADD owner text; UPDATE orders SET owner = 'ann'")
+	isHidden := false
+	c.BeforeWrite = func() error {
+		if isHidden = slices.ContainsFunc(c.Catalog().Tables["orders"].Columns, func(c catalog.Column) bool { return c.Hidden }); isHidden {
+			c.Program.Newest = version.V7
+		}
+		return nil
+	}
+	s.Must("COMMIT")
+	expectToFail(t, isHidden, "that node's feed takes the update for one that changes nothing")
+}
+
+func TestAnIndexWhoseBuilderHasDiedRefusesNoDuplicate(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must("CREATE TABLE parts (id int PRIMARY KEY, number int); CREATE UNIQUE INDEX ON parts (number)")
+	noError(t, c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
+		parts := c.Tables["parts"]
+		c.EmptyIndexes(parts)
+		parts.Rules.Indexes[0].Building = true
+		return nil
+	}))
+	_, err := s.Run("INSERT INTO parts VALUES (1, 7), (2, 7)")
+	expectToFail(t, sqlstate.Is(err, pgerrcode.UniqueViolation), "nothing shows that nobody builds it")
+}
+
+func TestARecoveryKnowsOfARewriteThatLeftNoEvent(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	setClusterVersion(t, c, version.V7)
+	s.Must("CREATE TABLE jobs (id int PRIMARY KEY, hours int); INSERT INTO jobs VALUES (1, 1)")
+	former := c.Catalog().Tables["jobs"].ID
+	s.Must("ALTER TABLE jobs ALTER hours TYPE numeric")
+	expectToFail(t, !slices.Contains(c.Catalog().WithRewrites(nil).FormerIDs(), former), "a survivor that missed the rewrite would free the rows as a dropped table's")
 }

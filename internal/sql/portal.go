@@ -14,6 +14,14 @@ import (
 // IsQuery reports whether the statement only returns rows, and so can be opened.
 func (p *Prepared) IsQuery() bool { return p.statement != nil && p.statement.isQuery }
 
+// CanOpen reports whether a statement is a query, or the EXECUTE of one.
+func (s *Session) CanOpen(p *Prepared) bool {
+	if p.statement != nil && p.statement.executes != "" {
+		p = s.statements[p.statement.executes]
+	}
+	return p != nil && p.IsQuery()
+}
+
 // Savepoints returns how many the transaction has.
 func (s *Session) Savepoints() int { return len(s.transaction.savepoints) }
 

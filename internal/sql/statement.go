@@ -61,6 +61,8 @@ type statement struct {
 	changes bool
 	// isQuery is set for any query by itself.
 	isQuery bool
+	// executes is the name in an EXECUTE.
+	executes string
 	// holdsQuery is set if the statement is or holds a query, INSERT, UPDATE or DELETE.
 	holdsQuery bool
 	// endsTransaction is set if the statement may run in a failed transaction.

@@ -24,6 +24,8 @@ Whatever the range answers is wrong in one of them.
 More syncs before a write is shown only choose another sync for that argument. A reader that remembers what it has missed helps only itself: one that has not yet read the range can still order two writes differently from it.
 To hold the clock below `s` keeps readers going, but lets one range's disks stop every write of the cluster.
 
+A feed's position is such a snapshot: it says that its reader has had all up to `T`. In the second run that reader has missed `W`, and in the first it has not. Going on would skip `W` or repeat it, so the position ends.
+
 **What would narrow it.** A mark that passes a write could count only once all three voters hold it. Any one voter that has not rebooted would then know enough. But while a voter is down or paused, readers would wait for every slow sync,
 unless the log first excused that voter. That is a new kind of entry in the part that is hardest to get right, and it does nothing when all three reboot. It was not built.
 

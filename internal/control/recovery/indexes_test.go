@@ -83,17 +83,7 @@ func TestGivingUpTheHolderOfAnotherHistoryEmptiesTheIndexes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := withIdleNodes(t, 1)
-			c.run(0, "CREATE TABLE IF NOT EXISTS parts (plant text, line text, device text, id int UNIQUE, PRIMARY KEY (plant, line, device))")
-			c.run(0, "SELECT shoal.split('p')")
-			// Node 4 keeps the row, and the entry's range goes on without that.
-			c.move("d", 3, 4)
-			rollBackAfter(c.Cluster, func() []int {
-				c.run(3, "INSERT INTO parts VALUES ('p', 'l', 'd', 7) ON CONFLICT DO NOTHING")
-				c.expectCount(3, "parts", 1)
-				return nil
-			})
-			c.Vouch(1, 2)
-			c.expectCount(3, "parts", 1)
+			c.loseEntryByFalseVouch()
 			c.Eventually(c.replaceFirstNode)
 			c.Restart(0)
 			c.Await(3, "t", "SELECT count(*) > 0 FROM shoal.events WHERE kind = 'two_histories' AND node_id = 1")
@@ -136,4 +126,29 @@ func (c scene) expectCode(slot int, statement, want string) {
 		}
 		return err
 	})
+}
+
+// This is a known issue, so the test is expected to fail. Until the holder returns, nothing shows that the vouch was false.
+func TestAnIndexAgreesWithItsRowsAfterAFalseVouch(t *testing.T) {
+	tier.Long(t)
+	c := withIdleNodes(t, 1)
+	c.loseEntryByFalseVouch()
+	c.run(3, "INSERT INTO parts VALUES ('p', 'l', 'e', 7) ON CONFLICT DO NOTHING")
+	c.expectCount(3, "parts", 2)
+	t.Skip("expected to fail: a unique value has a duplicate")
+}
+
+// loseEntryByFalseVouch leaves a row of the table parts, whose unique id 7 has no entry.
+func (c scene) loseEntryByFalseVouch() {
+	c.run(0, "CREATE TABLE IF NOT EXISTS parts (plant text, line text, device text, id int UNIQUE, PRIMARY KEY (plant, line, device))")
+	c.run(0, "SELECT shoal.split('p')")
+	// Node 4 keeps the row, and the entry's range goes on without that.
+	c.move("d", 3, 4)
+	rollBackAfter(c.Cluster, func() []int {
+		c.run(3, "INSERT INTO parts VALUES ('p', 'l', 'd', 7) ON CONFLICT DO NOTHING")
+		c.expectCount(3, "parts", 1)
+		return nil
+	})
+	c.Vouch(1, 2)
+	c.expectCount(3, "parts", 1)
 }

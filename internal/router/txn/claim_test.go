@@ -2,6 +2,7 @@ package txn_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -193,4 +194,46 @@ func TestFinalizingGivesALeaseToAnAdvisoryLockThatIsHeld(t *testing.T) {
 	if leased != 1 {
 		t.Errorf("%d locks have a lease", leased)
 	}
+}
+
+// This is a known issue, so the test is expected to fail. The node has checked the lock, and stands still before it sends the command.
+func TestNoReadingOutlastsItsAdvisoryLockBeforeFinalizing(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1, nodetest.Unfinalized)
+	n := c.Node(0)
+	setLock := func(entry *catalog.Pending) {
+		c.Eventually(func(ctx context.Context) error {
+			return n.Meta().ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+				if delete(c.Pending, 1); entry != nil {
+					c.SetPending(1, entry)
+				}
+				return nil
+			})
+		})
+	}
+	c.Await(0, "", "INSERT INTO readings VALUES ('p', 'l', 'd', 's', 'epoch', 1)")
+	c.Eventually(func(ctx context.Context) error {
+		setLock(&catalog.Pending{Until: math.MaxInt64})
+		now, err := n.Router().Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		by := backend.Author{Claims: []backend.Claim{{Key: 1}}, Sender: stall(func() { setLock(nil) })}
+		doomed := []backend.Deletion{{Device: keys.Device("p", "l", "d"), Sensor: "s", Windows: []scan.Window{{To: 10}}}}
+		_ = n.Router().DeleteReadings(ctx, now, now.Catalog.Tables["readings"].ID, doomed, by) // Its outcome is unknown at best.
+		var left int
+		if err := c.Connect(0).QueryRow(ctx, "SELECT count(*) FROM readings").Scan(&left); err != nil || left == 0 {
+			return err
+		}
+		return errors.New("the reading stays: make this a plain test, and remove the known issue")
+	})
+	t.Skip("expected to fail: the reading is deleted after the lock has passed on")
+}
+
+// stall is a sender at whose sight its node stands still.
+type stall func()
+
+func (s stall) Gone() bool {
+	s()
+	return false
 }

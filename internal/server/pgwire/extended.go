@@ -167,7 +167,7 @@ func (c *connection) execute(message *pgproto3.Execute) error {
 		if p.statement.Columns == nil {
 			return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "portal %q cannot be run", name)
 		}
-		return p.sink.Complete("SELECT 0")
+		return p.sink.Complete(p.sink.tagForNoRows())
 	}
 	if c.unopened == p {
 		c.unopened = nil

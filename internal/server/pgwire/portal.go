@@ -61,7 +61,7 @@ func (c *connection) addPortal(name string, bound portal) error {
 	}
 	c.session.Keep(p.statement)
 	c.portals[name], p.savepoints = p, c.session.Savepoints()
-	if p.statement.IsQuery() {
+	if c.session.CanOpen(p.statement) {
 		c.unopened = p
 	}
 	return nil

@@ -74,7 +74,10 @@ func TestPortalShowsTheRowsAsOfItsBind(t *testing.T) {
 	must(t, reader, "BEGIN; INSERT INTO inbox VALUES (3)")
 	openPortal(t, reader, "first", "SELECT id FROM inbox ORDER BY 1")
 	openPortal(t, reader, "unread", "SELECT nextval('tickets_id_seq')")
+	must(t, reader, "PREPARE above AS SELECT count(*) FROM inbox WHERE id > $1")
+	openPortal(t, reader, "executed", "EXECUTE above(0)")
 	must(t, other, "DELETE FROM inbox WHERE id = 1")
+	expectFetch(t, reader, "executed", 0, `["3"] CommandComplete T`)
 	exchange(t, reader, &pgproto3.Parse{Query: "SELECT id FROM inbox ORDER BY 1"}, &pgproto3.Bind{DestinationPortal: "second"},
 		&pgproto3.Parse{Query: "DELETE FROM inbox"}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{})
 	expectFetch(t, reader, "first", 2, `["1"] ["2"] PortalSuspended T`)
@@ -279,6 +282,26 @@ func TestAPortalThatFailedNeverSeemsToHaveEnded(t *testing.T) {
 		must(t, connection, "ROLLBACK TO a")
 		expectFetch(t, connection, "rows", 0, "55000 E")
 		must(t, connection, "ROLLBACK")
+	}
+}
+
+func TestAFinishedPortalRepeatsItsTagWithNoRows(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	must(t, connection, "CREATE TABLE t (n int); BEGIN")
+	for text, want := range map[string]string{"SELECT 1": "SELECT 0", "INSERT INTO t VALUES (1) RETURNING n": "INSERT 0 0", "SHOW TimeZone": "SHOW"} {
+		openPortal(t, connection, text, text)
+		exchange(t, connection, &pgproto3.Execute{Portal: text}, &pgproto3.Sync{})
+		frontend := connection.PgConn().Frontend()
+		frontend.Send(&pgproto3.Execute{Portal: text})
+		frontend.Send(&pgproto3.Flush{})
+		if err := frontend.Flush(); err != nil {
+			t.Fatal(err)
+		}
+		reply, err := frontend.Receive()
+		if done, _ := reply.(*pgproto3.CommandComplete); done == nil || string(done.CommandTag) != want {
+			t.Errorf("%s: got %v, %v", text, reply, err)
+		}
+		exchange(t, connection, &pgproto3.Sync{})
 	}
 }
 

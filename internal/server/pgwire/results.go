@@ -48,6 +48,8 @@ type resultSink struct {
 	// sawIdle says that a statement has ended outside a transaction block.
 	sawIdle   bool
 	abandoned bool
+	// tag is the last that it has sent.
+	tag string
 }
 
 func (s *resultSink) Columns(columns []sql.Column) error {
@@ -147,7 +149,16 @@ func (s *resultSink) endRow(out []byte) error {
 	return cmp.Or(c.flush(), c.session.Yield())
 }
 
+// tagForNoRows returns that of a further run of its finished statement.
+func (s *resultSink) tagForNoRows() string {
+	if counted := strings.TrimRight(s.tag, "0123456789"); counted != s.tag {
+		return counted + "0"
+	}
+	return s.tag
+}
+
 func (s *resultSink) Complete(tag string) error {
+	s.tag = tag
 	s.sawIdle = s.sawIdle || s.connection.session.Status() == sql.Idle
 	s.connection.mayEnd = s.connection.mayEnd || tag == "COMMIT" || tag == "ROLLBACK"
 	if tag == "RELEASE" || tag == "ROLLBACK" {

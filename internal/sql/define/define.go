@@ -213,7 +213,9 @@ func words(constant fmt.Stringer, prefix string) string {
 }
 
 func (e *editor) exists(name string) bool {
-	return e.catalog.Tables[name] != nil || e.catalog.Views[name] != nil || e.catalog.NamesIndex(name)
+	// An earlier release let a table take a sequence's name, and its backup must restore.
+	isSequence := !e.Source.Restored && e.catalog.SequenceOwner(name) != nil
+	return e.catalog.Tables[name] != nil || e.catalog.Views[name] != nil || e.catalog.NamesIndex(name) || isSequence
 }
 
 func errExists(name string) *sqlstate.Error {

@@ -89,6 +89,7 @@ func (e *editor) renameViewColumn(view *catalog.View, old, name string) error {
 // renameTable renames the table's companions too, whose names end with its own.
 func (e *editor) renameTable(table *catalog.Table, name string) error {
 	e.catalog.Adopt(table, e.Now())
+	e.catalog.NoteRenaming(table, name)
 	ownLength, keyName := len(table.Name), table.KeyName()
 	// An earlier release may have given another index the same name.
 	isOwn := len(keyName) <= catalog.MaxNameBytes && !e.isTakenBesideKeyOf(table, keyName)

@@ -122,8 +122,8 @@ func Restart(name string) func(*catalog.Catalog) error {
 		if table == nil {
 			return errNoRelation(name)
 		}
-		table.ID, table.Columns = c.NewID(), slices.Clone(table.Columns)
-		c.EmptyIndexes(table)
+		c.Empty(table)
+		table.Columns = slices.Clone(table.Columns)
 		for i := range table.Columns {
 			if column := &table.Columns[i]; column.Sequence != nil {
 				column.Sequence = new(*column.Sequence)

@@ -120,7 +120,7 @@ func userOID(id catalog.TableID) int64 {
 }
 
 func (o *Objects) addTable(definition *catalog.Table) {
-	table := &relation{oid: userOID(definition.ID), schema: PublicSchema, name: definition.Name, kind: tableKind, definition: definition, comments: definition.Comments, readers: definition.Readers}
+	table := &relation{oid: userOID(definition.LastingID()), schema: PublicSchema, name: definition.Name, kind: tableKind, definition: definition, comments: definition.Comments, readers: definition.Readers}
 	table.columns = slices.DeleteFunc(slices.Clone(definition.Columns), func(c catalog.Column) bool { return c.Hidden })
 	o.relations = append(o.relations, table)
 	for _, c := range table.columns {

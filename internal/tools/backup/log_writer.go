@@ -64,9 +64,9 @@ func (w *logWriter) run(until context.Context) (err error) {
 	if err := w.resume(ctx); err != nil {
 		return err
 	}
-	w.link = client.Link{Target: w.Target}
+	w.link = client.Link{Target: w.Target, IsPrompt: true}
 	defer w.link.Close()
-	w.streams, w.unreadable = newStreams(w.Target, max(w.Streams, logStreams)), map[catalog.TableID]bool{}
+	w.streams, w.unreadable = streamsLike(w.link, max(w.Streams, logStreams)), map[catalog.TableID]bool{}
 	defer w.streams.close()
 	for {
 		if err := w.catchUp(ctx); err != nil {

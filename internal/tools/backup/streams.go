@@ -12,9 +12,15 @@ import (
 type streams chan *client.Link
 
 func newStreams(target client.Target, count int) streams {
+	return streamsLike(client.Link{Target: target}, count)
+}
+
+// streamsLike takes a link that has no connection yet.
+func streamsLike(model client.Link, count int) streams {
 	s := make(streams, max(1, count))
 	for nth := range cap(s) {
-		s <- &client.Link{Target: target, Nth: nth}
+		model.Nth = nth
+		s <- new(model)
 	}
 	return s
 }

@@ -58,7 +58,7 @@ func (p pausable) Write(data []byte) (int, error) {
 
 // behindPause returns the URL of a node that can be paused, and that of the node itself. A paused
 // process still has its connections accepted, and kept alive.
-func behindPause(t *testing.T) (target client.Target, paused *atomic.Bool) {
+func behindPause(t *testing.T, acceptedMeanwhile *atomic.Int32) (target client.Target, paused *atomic.Bool) {
 	t.Helper()
 	direct, paused := nodetest.Start(t, 1).SQLURL(0), new(atomic.Bool)
 	proxied, err := url.Parse(direct)
@@ -67,6 +67,9 @@ func behindPause(t *testing.T) (target client.Target, paused *atomic.Bool) {
 	}
 	node := proxied.Host
 	proxied.Host = serve(t, func(from net.Conn) {
+		if paused.Load() {
+			acceptedMeanwhile.Add(1)
+		}
 		if to, err := new(net.Dialer).DialContext(t.Context(), "tcp", node); err == nil {
 			defer to.Close()
 			go func() { _, _ = io.Copy(pausable{from, paused, t.Context().Done()}, to) }()
@@ -92,7 +95,7 @@ func TestWorkOnANodeThatFallsSilentEnds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			target, paused := behindPause(t)
+			target, paused := behindPause(t, new(atomic.Int32))
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			err := target.Retry(ctx, 0, func(connection *pgx.Conn) error {
@@ -105,6 +108,23 @@ func TestWorkOnANodeThatFallsSilentEnds(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+func TestAPromptLinkLeavesANodeAtItsFirstUnansweredPing(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	var pings atomic.Int32
+	target, paused := behindPause(t, &pings)
+	link := client.Link{Target: target, IsPrompt: true}
+	defer link.Close()
+	err := link.Retry(t.Context(), func(connection *pgx.Conn) error {
+		paused.Store(true)
+		return connection.Ping(t.Context())
+	})
+	// The driver also connects once to cancel what it gives up.
+	if err != nil || pings.Load() > 2 {
+		t.Errorf("it gave %v after %d pings", err, pings.Load())
 	}
 }
 

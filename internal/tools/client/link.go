@@ -14,7 +14,9 @@ import (
 type Link struct {
 	Target Target
 	// Nth is the node to try first.
-	Nth        int
+	Nth int
+	// IsPrompt leaves a node after one unanswered ping. It suits short work that costs little to repeat.
+	IsPrompt   bool
 	connection *pgx.Conn
 }
 
@@ -37,8 +39,12 @@ func (l *Link) with(ctx context.Context, work func(*pgx.Conn) error) (err error)
 	watching, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	config, socket := l.connection.Config(), l.connection.PgConn().Conn()
+	pings := silentPings
+	if l.IsPrompt {
+		pings = 1
+	}
 	go func() {
-		if awaitSilence(watching, config) {
+		if awaitSilence(watching, config, pings) {
 			stop(ErrSilent)
 			_ = socket.Close()
 		}

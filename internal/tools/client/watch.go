@@ -21,7 +21,7 @@ var ErrSilent = errors.New("the node stopped answering, so the outcome of its la
 
 // awaitSilence pings a node on a connection of its own. It returns true once the node is silent, and false
 // if ctx ends first. Statements have no timeout, and a paused process's kernel answers TCP's keep-alives.
-func awaitSilence(ctx context.Context, config *pgx.ConnConfig) bool {
+func awaitSilence(ctx context.Context, config *pgx.ConnConfig, pings int) bool {
 	var connection *pgx.Conn
 	defer func() {
 		if connection != nil {
@@ -37,7 +37,7 @@ func awaitSilence(ctx context.Context, config *pgx.ConnConfig) bool {
 		connection, err = pgx.ConnectConfig(once, config)
 		return err
 	}
-	for missed := 0; missed < silentPings; {
+	for missed := 0; missed < pings; {
 		select {
 		case <-ctx.Done():
 			return false

@@ -137,6 +137,8 @@ type Table struct {
 	Readers      Readers          `json:",omitempty"`
 	Feed         Feed             `json:",omitzero"`
 	Rules        Rules            `json:",omitzero"`
+	// FirstID, unless it is 0, is the id that it had before it was first emptied or stored again. It needs cluster version 8.
+	FirstID TableID `json:",omitzero"`
 	// Emptied needs cluster version 8.
 	Emptied Emptying `json:",omitzero"`
 	// Formers has the newest, oldest first. It needs cluster version 8, and is replaced, not changed.

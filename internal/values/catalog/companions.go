@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // MaxNameBytes bounds a table's name.
@@ -79,6 +81,9 @@ func (c *Catalog) AddText(series *Table, id, rejectedID TableID) {
 // data as they do a dropped table's.
 func (c *Catalog) Empty(table *Table) {
 	old, id := table.ID, c.NewID()
+	if c.ClusterVersion >= version.V8 && old < FirstPrivateID {
+		table.FirstID = table.LastingID()
+	}
 	switch owner := c.Owner(table); {
 	case owner == nil:
 	case owner.Text == old:
@@ -99,6 +104,9 @@ func (c *Catalog) Empty(table *Table) {
 	}
 	c.EmptyIndexes(table)
 }
+
+// LastingID names the table across its truncations and rewrites.
+func (t *Table) LastingID() TableID { return cmp.Or(t.FirstID, t.ID) }
 
 // Emptying is what the TRUNCATEs of a series table have taken: readings that were saved by Stamp, with times up to Through in Unix microseconds.
 type Emptying struct {

@@ -35,7 +35,7 @@ func (c *Catalog) NoteFormer(table *Table) {
 		table.addFormer(former)
 		return
 	}
-	encoded, _ := json.Marshal(rewrite{table.Name, former})
+	encoded, _ := json.Marshal(rewrite{Table: table.Name, Former: former})
 	c.Note(EventRewrite, "%s%s", rewritePrefix, encoded)
 }
 
@@ -50,19 +50,43 @@ const EventRewrite, rewritePrefix = "rewrite", "a table's rows are stored again;
 
 type rewrite struct {
 	Table  string
-	Former Former
+	Former Former `json:",omitzero"`
+	// RenamedTo, unless it is empty, takes the place of the Former.
+	RenamedTo string `json:",omitempty"`
+}
+
+const renamingPrefix = "a table is renamed; a recovery may need to follow it: "
+
+// NoteRenaming lets the events of a table's rewrites follow it to another name.
+func (c *Catalog) NoteRenaming(table *Table, name string) {
+	if c.ClusterVersion < version.V8 && table.Kind != SeriesTable && c.Owner(table) == nil {
+		encoded, _ := json.Marshal(rewrite{Table: table.Name, RenamedTo: name})
+		c.Note(EventRewrite, "%s%s", renamingPrefix, encoded)
+	}
 }
 
 // WithRewrites returns an editable copy of a catalog that also has the Formers of some such reasons. It must not be stored.
 func (c *Catalog) WithRewrites(reasons []string) *Catalog {
-	recalled := c.Clone()
+	// A table that was dropped may have left its Formers to a namesake, which costs at most a needless table.
+	formers := map[string][]Former{}
 	for _, reason := range reasons {
 		var noted rewrite
-		if json.Unmarshal([]byte(strings.TrimPrefix(reason, rewritePrefix)), &noted) != nil {
+		if _, encoded, _ := strings.Cut(reason, ": "); json.Unmarshal([]byte(encoded), &noted) != nil {
 			continue
 		}
-		if table := recalled.Tables[noted.Table]; table != nil && table.ID > noted.Former.ID {
-			table.addFormer(noted.Former)
+		if own := formers[noted.Table]; noted.RenamedTo == "" {
+			formers[noted.Table] = append(own, noted.Former)
+		} else {
+			delete(formers, noted.Table)
+			formers[noted.RenamedTo] = own
+		}
+	}
+	recalled := c.Clone()
+	for name, table := range recalled.Tables {
+		for _, former := range formers[name] {
+			if table.ID > former.ID {
+				table.addFormer(former)
+			}
 		}
 	}
 	return recalled
@@ -98,10 +122,18 @@ func (c *Catalog) KeepFormer(id TableID) (rewritten, kept string) {
 			return table.Name, existing.Name
 		}
 		former, name := table.Formers[i], c.nameForFormer(table.Name)
-		c.Tables[name] = &Table{ID: id, Name: name, Kind: former.Kind, Columns: former.Columns, PrimaryKey: former.PrimaryKey}
+		c.Tables[name] = &Table{ID: id, FirstID: table.lastingIDBeside(id), Name: name, Kind: former.Kind, Columns: former.Columns, PrimaryKey: former.PrimaryKey}
 		return table.Name, name
 	}
 	return "", ""
+}
+
+// lastingIDBeside returns the FirstID of the table that keeps one of its Formers, whose id it may still go by.
+func (t *Table) lastingIDBeside(former TableID) TableID {
+	if t.FirstID == former {
+		return t.ID
+	}
+	return 0
 }
 
 func (c *Catalog) nameForFormer(table string) string {
