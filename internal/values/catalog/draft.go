@@ -316,6 +316,12 @@ func (d Draft) Renumbered(ids map[TableID]TableID) Draft {
 			*id = next
 		}
 	})
+	for _, table := range d.Edited.Tables {
+		// One that gets its own id back is as it was.
+		if table.FirstID == table.ID {
+			table.FirstID = 0
+		}
+	}
 	for old, next := range ids {
 		if r, exists := d.Edited.Retentions[old]; exists {
 			delete(d.Edited.Retentions, old)
