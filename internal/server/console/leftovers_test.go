@@ -32,6 +32,7 @@ func TestAChartBreaksAtEachEmptyBucketAndALogScaleStartsAtZero(t *testing.T) {
 	step("irregular buckets", chartTools, runs("SELECT to_timestamp(1e9 + 60 * n), n FROM unnest('{0,1,3,6,10,11,14,16,25,26,30}'::int[]) n"),
 		holds(`inked(1e9 + 630, 10.5) && inked(1e9 + 180, 3) && !inked(1e9 + 120, 2) && !inked(1e9 + 1200, 20)`))
 	step("irregular readings", runs("SELECT to_timestamp(1e9 + n), n FROM unnest('{0,1,3,6,10,11,14,16}'::int[]) n"), holds(`inked(1e9 + 2, 2)`))
+	step("two rows", runs("SELECT to_timestamp(1e9 + 60 * n), n FROM unnest('{0,40}'::int[]) n"), holds(`inked(1e9 + 2400, 40) && !inked(1e9 + 1200, 20)`))
 	step("a log scale", do(`import("./chart.js").then(({ lineChart }) => {
 		window.scaled = lineChart(document.getElementById("sql-result"), ["rate"], { logarithmic: true });
 		scaled.setData([[1, 2, 3], [0, 2, 500]]);

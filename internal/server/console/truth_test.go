@@ -202,6 +202,17 @@ func TestNodeThatStartsAloneDoesNotCallOthersUp(t *testing.T) {
 	}
 }
 
+func TestANodeWithNoClockShowsNoEvents(t *testing.T) {
+	cluster := nodetest.Start(t, 3)
+	cluster.Await(0, "t", "SELECT count(*) > 0 FROM shoal.events")
+	cluster.Crash(1, 2)
+	var overview console.Overview
+	call(t, "GET", cluster.HTTPURL(0)+"/console/overview?since=0", cluster.Keys.Admin.Token, "", &overview)
+	if len(overview.Nodes) != 3 || overview.Events != nil || overview.EventsKnown {
+		t.Errorf("it shows %d nodes, and the events %+v", len(overview.Nodes), overview.Events)
+	}
+}
+
 func TestAReaderIsToldWhatIsNotTheirsToSee(t *testing.T) {
 	tier.Long(t)
 	cluster := nodetest.Start(t, 1)

@@ -35,7 +35,7 @@ function formatInstant(seconds) {
 function longestJoined(intervals, step) {
   // Rows that lie on a grid are of buckets, however many of those are empty. Readings are often timed in whole seconds.
   const shortest = intervals.reduce((least, interval) => Math.min(least, interval), Infinity);
-  if (!step && shortest > 1 && intervals.every((interval) => interval % shortest === 0)) return shortest;
+  if (!step && intervals.length > 1 && shortest > 1 && intervals.every((interval) => interval % shortest === 0)) return shortest;
   const usual = intervals.length > 1 ? intervals.toSorted((a, b) => a - b)[(intervals.length - 1) >> 1] : step;
   // Months differ by a tenth.
   const alike = intervals.filter((interval) => Math.abs(interval - usual) <= 0.11 * usual);

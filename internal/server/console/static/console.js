@@ -62,8 +62,9 @@ async function refresh() {
   const overview = await fetchOverview(since);
   const rightsChanged = shown && shown.limited !== overview.limited;
   shown = overview;
-  // A user who is no longer limited needs the past again.
-  since = rightsChanged ? 0 : overview.now - OVERLAP_SECONDS;
+  // A user who is no longer limited needs the past again, and events that were not known are asked for again.
+  if (rightsChanged) since = 0;
+  else if (overview.eventsKnown || overview.limited) since = overview.now - OVERLAP_SECONDS;
   if (rightsChanged) rejected.refresh();
   byID("login").hidden = true;
   main.hidden = false;
