@@ -18,9 +18,10 @@ The first fix's load, 1,200 sessions with 5,000 rows each for 12 s, on crowded c
 | `generate_series`, 512 MiB | 146 | 127 |
 | The same, 4 GiB | 406 | 390 |
 | `VALUES`, 4 GiB | 340 | 389 |
-| `VALUES`, 512 MiB | 74, 93, 91, 71, 70 | 92, 71, 92, 67, 87 |
-| Connections closed in those | 10, 32, 87, 23, 215 | 98, 1,132, 218, 41, 76 |
+| `VALUES`, 512 MiB | 74, 93, 91, 71, 70, 116, 85, 70 | 92, 71, 92, 67, 87, 122, 99, 91 |
+| Connections closed in those | 10, 32, 87, 23, 215, 234, 97, 39 | 98, 1,132, 218, 41, 76, 1,130, 61, 87 |
 
-The rows fill that node after about 90 commits. More connections were closed in four of the five pairs. I found no cause in the change, since those texts are of one size and need no guess.
+The rows fill that node after about 90 commits. More connections were closed in six of the eight pairs, and twice nearly all. Eight further runs of the new code alone closed 0 to 91.
+I found no cause in the change, since those texts are of one size and need no guess. Any `58000` opens the line for all, which would give that number, but I did not keep those two runs' errors.
 
 **Tests.** `TestAMessageWaitsOnlyBehindThoseOfAboutItsSize`, `TestACancelEndsAStatementThatWaitsToBeRead`, and `TestALargeTransactionWaitsForOlderOnesAndInACrowdHoldsNothingMeanwhile`. The last replaces a test which demanded that the ninth holds nothing while it waits. It demands that of the 65th, and that one row passes.
