@@ -899,3 +899,36 @@ A model that wrote none of these changes read them against `a8289c91`. It ran no
 | A scratch run against Kafka's mock | As strict. The mock never expired a member that was killed as it joined, and only that changed |
 
 The reader also read three fixes, and found no fault in them: readiness within a promotion, a recovery's wait for the clock, and corrections that the cache cannot keep. The second has no test of its own, only the one that failed now and then.
+
+## The sixteen loosened tests of 0.6.0
+
+A model that tested 0.6.0 listed them as K860 to K875. These rows replace the earlier ones on the same tests. *Read* means that a model which did not make the change has read it.
+
+| Id | Test | State | Read |
+| --- | --- | --- | --- |
+| K860 | Real node processes in CI | **Restored.** Their files stay in memory, and each sync takes 1 ms, by a faults file. Torture's effects add to that | No |
+| K861 | Torture's `judgeSnapshot` | **Stricter.** One of the two rebooted machines must have led a range, by a listing under 250 ms old. With no such listing it counts as having led. The error names no range, so it may have led another than the one that lost the snapshot | No |
+| K862 | `TestAYoungSnapshotOutlastsAPausedVoterAndALostLeader` | **Back, and expected to fail,** with its scene of 0.5.0. A voter cannot tell a pause of 2 s from a machine that was restored with its memory, and trusting its marks changed answers | No |
+| K863 | `TestALostFileLeavesNodesReady…`, `TestSealedHistorySurvives…` | **Two variants are new,** in `hasty_test.go`. The next machine goes as soon as the last has started, which is sooner than in the old timing. Reads must be whole or refused, and whole once it is back. They have three nodes and one device | No |
+| K864 | `TestACopyThatMissedASplit…` | **Restored** with [its bug's fix](bugs/reboots-waited-for-a-removed-node.md). It never vouches | Yes |
+| K865 | `TestABucketThatStalls…` | **Replaced on a fake clock.** `segment`'s `TestAWaitForABucketCountsAsLongWorkWhileItLasts` and `sim`'s `TestTheFirstAnswerToAReadOfAStalledBucketNamesTheBucket` allow no second try, through voters, hubs and quiet nodes. The test of real nodes is unchanged | No |
+| K866 | `TestCheapWorkDoesNotWaitForCostly` | **Restored, and wider.** Cheap work is timed 60 times from the first second on, with the old limit. The cores of costly work are exact as before once it is costliest. Until then a lone user's backlog may take the last core, which is the rule since `19ba3054` | No |
+| K867 | `TestOneLossMovesFewNodes` | **Restored** with its fix in `5909f55f`: at most 60 nodes move, for a quiet node, two servers and a relay | Yes |
+| K868 | `TestStarvedNodesAreNotTaken…` | **Restored, and stricter.** Each of the six seeds must give a `53000`, with hubs too. A run goes on past its 15 s until one has come, which none needs today | No |
+| K869 | `TestClientsThatWerePassedToAHub…` | **Restored.** The first node must pass both connections on. The test sets the wait for that to a minute, in place of 100 ms | No |
+| K870 | Roll-ups' differential test | **Restored.** Its late readings are a microsecond after their neighbours again. That failed as before, and passes now that the reference adds times up as `numeric` | No |
+| K870 | `askAll` | **Not restored.** It still asks up to five refused queries again, alone. Its nodes have real deadlines, so a machine that stands still for 2 s rightly gives `53000`. That nothing is refused short of an overload is tested on a fake clock, in `admission` | |
+| K871 | `TestARefusedLineIsKeptAndCounted` | **Restored.** It runs under the race detector with every assertion, and with one long line in each post, not a thousand | No |
+| K871 | `router`'s races of deletions | **Not restored under the race detector,** for the reason of `askAll`. The plain run allows no refusal, and answers are judged alike in both | |
+| K872 | `TestBarrings` | **A scene is expected to fail:** [a restore's step outwaits voters that come and go](bugs/a-restores-step-outwaits-voters-that-come-and-go.md). The failing seeds change with any timing, so none is pinned. The default seeds have no excuse | No |
+| K873 | Two catalogs | **Restored** as `TestEitherOfTwoCatalogsCanBeChosen` | Yes |
+| K874 | The harness's load `mqtt` | **Restored with a flag.** Two of three JSON devices send their text under `s` again, and the subscriber has `--sensor-keys s`. With no flag such text is kept as `doubtful name`, which is the documented rule | No |
+| K875 | `TestSeeds` | **Restored:** [the search had kept finished runs](bugs/the-search-of-seeds-filled-its-memory.md), and `.ci/run` sets no limit of memory | Yes |
+
+Three more tests changed with them. A second reader has read only the last.
+
+| Test | Change |
+| --- | --- |
+| `TestSeals`, `TestAdoptions`, `TestBarrings` | [The judge was wrong](bugs/the-judge-of-seals-believed-a-leftover.md), and no longer takes a leftover's last step for its range's |
+| The harness's loads `plants` and `mqtt` | They share their code with `byplant` and `kafka`. The judges are the same |
+| `TestQuietNodesKeepTheirServersWhoeverHasLoaded` | Stricter: it also checks the stand-ins of zones that have loaded. One model wrote that, and another read it |

@@ -52,7 +52,7 @@ Each had six cores unless it says otherwise, on a machine with a load of 70 to 1
 
 They have the shapes of the known issues on starved clusters, contended writes and young snapshots. They were not traced.
 
-The six loads are [a patch](attempts/six-more-loads.patch), as the release was to change as little as it could. They ran on five nodes, with `--duration 4m --qps 40 --faults all`.
+The six loads were a patch ([since merged](bugs/torture-lacked-six-loads.md)), as the release was to change as little as it could. They ran on five nodes, with `--duration 4m --qps 40 --faults all`.
 
 | Load | Wants |
 | --- | --- |

@@ -161,3 +161,9 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Added partitions made a backlog late](added-partitions-made-a-backlog-late.md): O806
 - [An import refused rows whose parents came later, and left a deadline in a pooler](an-import-lost-a-hierarchy-and-left-a-deadline.md): P810, O816
 - [An import passed over zones and statuses, and a long post acted on its first parts](parts-of-times-and-of-posts-were-passed-over.md)
+
+## Tests
+
+- [The simulation's judge of seals believed a leftover](the-judge-of-seals-believed-a-leftover.md)
+- [A restore's step outwaits voters that come and go](a-restores-step-outwaits-voters-that-come-and-go.md): K872, open
+- [Torture had no load for six features](torture-lacked-six-loads.md): K854
