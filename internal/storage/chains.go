@@ -170,7 +170,7 @@ func (c *changer) Put(id keyspace.RowID, chain *rows.Chain, changed topology.Sta
 	if c.err != nil || !c.r.noteTable(id.Table) || !a.seek([]byte(id.Device)) {
 		return false
 	}
-	if chain.HasDeletion() && id.Table != keyspace.RequestTable {
+	if deletesAnything(id.Table, chain, c.r.horizon) {
 		c.r.noteFreedBytes(c.diskKey(id, a.group.Shelf), 0)
 	}
 	chain.Prune(c.r.horizon)

@@ -245,3 +245,32 @@ func (m *marked) expectOnlyIfLive(inSegments []float64) {
 		}
 	}
 }
+
+func TestAValueThatIsSetToNullLeavesAllFiles(t *testing.T) {
+	for seed := range uint64(tier.Seeds(10 * *seeds)) {
+		w := startWorld(t, 2*seed, true)
+		m := &marked{world: w, device: w.devices[0], text: "<cleared>"}
+		// A wide row's old version is kept apart from it.
+		secret := types.NewText(m.text + strings.Repeat(".", 3000*int(seed%2)))
+		var stored []types.Value
+		for i, value := range []types.Value{secret, secret, types.Null(), types.Null()} {
+			next := []types.Value{types.NewInt(int64(i)), value}
+			m.commit(10, "key", stored, next)
+			stored = next
+			for _, n := range w.nodes {
+				r := n.ranges[n.find(m.device)]
+				check(t, errors.Join(await(func(done func(error)) { r.Save(w.state(), done) }), n.store.db.Flush()))
+			}
+			for range w.random.IntN(4) {
+				w.disturb()
+			}
+		}
+		w.passAnHour()
+		w.close()
+		for _, n := range w.nodes {
+			if files := filesWith(n.store.options.FS, "data", []byte(m.text)); files != nil {
+				t.Fatalf("with seed %d, the value is in %v", seed, files)
+			}
+		}
+	}
+}

@@ -237,11 +237,17 @@ func readList[T ~uint32 | ~uint64](in *wire.Reader) []T {
 // freedRows holds the bytes of deleted rows, by the prefix of their keys.
 type freedRows map[string]int64
 
+// deletesAnything reports whether a chain that is about to be pruned deletes its row, or sets a value to NULL, as the erasing of a dropped column does.
+func deletesAnything(table catalog.TableID, chain *rows.Chain, horizon topology.Stamp) bool {
+	return table != keyspace.RequestTable && chain.HasDeletion() || table < keyspace.LayerBit && chain.ClearsValue(horizon)
+}
+
 // prune is Chain.Prune for a row of some bytes, and notes what is deleted. f may be nil.
 func (f freedRows) prune(key []byte, chain *rows.Chain, bytes int, horizon topology.Stamp) bool {
-	deleted := chain.HasDeletion()
+	table := keyspace.TableOfRow(key)
+	deleted := deletesAnything(table, chain, horizon)
 	pruned := chain.Prune(horizon)
-	switch table := keyspace.TableOfRow(key); {
+	switch {
 	case f == nil || table == keyspace.RequestTable:
 	case chain.Empty() && (table < keyspace.LayerBit || table == keyspace.StagedTable):
 		f[string(key[:keyspace.RowPrefixLength])] += int64(len(key) + bytes)

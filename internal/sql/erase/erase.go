@@ -1,7 +1,7 @@
 // Package erase takes the values of dropped columns out of the rows that stay.
 //
 // DROP COLUMN only hides a column, so that it takes no time. An Eraser then stores each row that has such a value again, as an
-// UPDATE would, and storage frees the old version as it does any other. Nothing records the progress: rows that are done no longer match.
+// UPDATE would, and storage takes a value that is set to NULL off the disk. Nothing records the progress: rows that are done no longer match.
 package erase
 
 import (

@@ -250,3 +250,26 @@ func (c *Chain) Settled() bool {
 func (c *Chain) HasDeletion() bool {
 	return slices.ContainsFunc(c.Versions, func(v Version) bool { return len(v.Row) == 0 })
 }
+
+// ClearsValue reports whether the newest version, or one at or below oldest, has NULL in place of a value of the version before.
+func (c *Chain) ClearsValue(oldest topology.Stamp) bool {
+	for i := 1; i < len(c.Versions); i++ {
+		if (c.Versions[i].Stamp <= oldest || i == len(c.Versions)-1) && clearsValue(c.Versions[i-1].Row, c.Versions[i].Row) {
+			return true
+		}
+	}
+	return false
+}
+
+func clearsValue(before, after []byte) bool {
+	_, old, err := cutWidth(before)
+	_, now, newErr := cutWidth(after)
+	for err == nil && newErr == nil && len(old) > 0 && len(now) > 0 {
+		if types.Kind(now[0]) == types.KindNull && types.Kind(old[0]) != types.KindNull {
+			return true
+		}
+		old, err = types.SkipValue(old)
+		now, newErr = types.SkipValue(now)
+	}
+	return false
+}
