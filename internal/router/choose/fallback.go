@@ -30,6 +30,8 @@ type fallbacks struct {
 	turns [8]fallbackTurn
 	// These are when sampleVoters may next ask.
 	askOneAt, askAllAt time.Duration
+	// listenedAt is when NoteLate last began to probe them, or 0.
+	listenedAt time.Duration
 	// credit lapses at lapsesAt, so that none is saved up for the next trouble.
 	credit   int
 	lapsesAt time.Duration
@@ -113,6 +115,35 @@ func (v *View) NoteFallbackServed(described *topology.Range, node topology.NodeI
 		f.credit = 0
 	}
 	f.credit, f.lapsesAt = min(f.credit+earned, maxFallbacks), now+fallbackGap
+}
+
+// NoteLate takes a node at which a read has waited in vain. At a holder's first such word since the range was served, it begins to probe the voters.
+// Only a second of their silence shows a missing majority, and a read that tried the other holders first would end before it knew.
+func (v *View) NoteLate(r *Request, node topology.NodeID, key keys.Key) {
+	entry, found := v.Directory.Lookup(key)
+	if !found || !slices.Contains(v.holders(key), node) || v.sparesVoters(key, r.Now) {
+		return
+	}
+	note := v.Range(entry.Range)
+	f := &note.fallbacks
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.listenedAt == 0 || f.listenedAt <= time.Duration(note.ServedAt.Load()) && r.Now-f.listenedAt >= lateFallbackGap {
+		f.listenedAt = r.Now
+	}
+	// No more are asked than could still show a majority.
+	var asked []topology.NodeID
+	mayAnswer := func(id topology.NodeID) bool {
+		return v.Peers.Of(id).Heard >= f.listenedAt || slices.Contains(asked, id)
+	}
+	members, first := entry.Range.Replicas, int(v.Node)
+	for i := 0; i < len(members) && !entry.Range.HasMajority(mayAnswer); i++ {
+		id := members[(first+i)%len(members)].Node
+		if !mayAnswer(id) && !v.Peers.Of(id).OwesEcho() && v.Peers.TakeTurn(id, peers.SampleTurn, r.Now) {
+			v.probe(r, id, keys.Span{})
+			asked = append(asked, id)
+		}
+	}
 }
 
 // sampleVoters keeps up the evidence of a missing majority, which so few reads would not. Once in fallbackGap

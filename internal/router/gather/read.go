@@ -272,6 +272,8 @@ func (j *readJob) answer(answered *call, body []byte) error {
 		if answered.fallback && reply.Refusals[0].Absence == protocol.Present {
 			j.view.NoteFallbackLate(answered.described, answered.node, answered.heard)
 		}
+		j.view.NoteLate(j.at(j.now()), answered.node, reply.Refusals[0].Span.Start)
+		j.runErrands()
 	}
 	since, waited := max(answered.sent, answered.heard-j.terms.Effort), answered.heard-answered.sent-reply.Work
 	if answered.stalled {

@@ -96,12 +96,10 @@ func TestReadersOfCopiesLearnThatARangeHasNoMajority(t *testing.T) {
 			stageHolders(t, func(c *crowd) {
 				resume := []func(){c.pauseNode(c.node(lost[0])), c.pauseNode(c.node(lost[1]))}
 				c.clients.sleep(100 * time.Millisecond)
-				// The first read spends half its time at the holders.
-				c.expect("a first read", c.querying(lastReader, 1, 1), sqlstate.Unavailable, sqlstate.Overloaded)
-				for range 3 {
+				for range 4 {
 					c.expect("a read", c.querying(lastReader, 1, 1), sqlstate.Unavailable)
 				}
-				load := c.refused(c.now + 500*time.Millisecond)
+				load := c.refused(c.now)
 				c.clients.sleep(3 * time.Second)
 				c.stop(load, 1)
 				for _, each := range resume {
@@ -120,6 +118,32 @@ func TestReadersOfCopiesLearnThatVotersDoNotHearEachOther(t *testing.T) {
 		c.stop(load, 1)
 		heal()
 	})
+}
+
+func TestTheFirstReaderOfCopiesLearnsThatVotersDoNotHearEachOther(t *testing.T) {
+	t.Parallel()
+	var blamed int
+	stageHolders(t, func(c *crowd) {
+		for id := topology.NodeID(firstReader); id <= lastReader; id++ {
+			c.node(id).server.usePlace(&place{routes: choose.Routes{Holders: [][]topology.NodeID{{4, 5, 6}}, AllServers: 300}})
+		}
+		c.clients.sleep(2 * time.Second)
+		heal := c.cutReplicas(func(from, to topology.NodeID) bool { return from <= 3 && to <= 3 })
+		c.clients.sleep(100 * time.Millisecond)
+		for range 3 {
+			if _, err := c.query(lastReader, 1, 1); sqlstate.Is(err, sqlstate.Overloaded) {
+				blamed++
+			} else if !sqlstate.Is(err, sqlstate.Unavailable) {
+				t.Errorf("a read ended with %v", err)
+			}
+		}
+		heal()
+		c.clients.sleep(8 * time.Second)
+	})
+	if blamed > 0 {
+		t.Skipf("expected to fail: %d of 3 reads blamed an overload", blamed)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
 
 // refused starts reads that must end for want of a majority. Those that begin before knownAt may blame an overload.
