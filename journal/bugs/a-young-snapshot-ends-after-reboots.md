@@ -29,6 +29,6 @@ A feed's position is such a snapshot: it says that its reader has had all up to 
 **What would narrow it.** A mark that passes a write could count only once all three voters hold it. Any one voter that has not rebooted would then know enough. But while a voter is down or paused, readers would wait for every slow sync,
 unless the log first excused that voter. That is a new kind of entry in the part that is hardest to get right, and it does nothing when all three reboot. It was not built.
 
-Reboots in turn can meet it too: a node is `/ready` before the clock has passed the marks that it may have forgotten, which takes half a second. Waiting for that was not tried.
+Reboots in turn could meet it too: a node that is no keeper was `/ready` half a second before the clock had passed the marks that it may have forgotten. It now waits for that, which `TestARebootedNodeIsNotReadyWhileMarksThatItForgotAreAhead` checks.
 
 **Test.** `TestAYoungSnapshotOutlastsRebootsWithAWriteInFlight`, which is expected to fail.

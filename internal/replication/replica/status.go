@@ -22,6 +22,9 @@ type Status struct {
 	// Unverified says that the node has yet to learn whether its disk is up to date, and
 	// Stopped that its replicas have stopped. It then lists none, whatever it holds.
 	Unverified, Stopped bool
+	// Forgotten is at or above every mark that the node has lost, as in a reboot. Until the clock has passed it,
+	// the loss of another voter can leave stamps in doubt.
+	Forgotten topology.Stamp
 	// Down lists the members of local ranges that do not answer.
 	Down []topology.NodeID
 	// Elections counts those that this node has won, and FalseAlarms the silent peers
@@ -102,6 +105,7 @@ func (h *Host) Inspect(done func(Status)) {
 	h.postAlways(func() {
 		status := Status{Elections: h.elections, FalseAlarms: h.liveness.falseAlarms, Waits: h.waits}
 		status.Unverified, status.Stopped, status.Received = !h.identity.verified, h.stopped, h.received
+		status.Forgotten = h.held.forgotten
 		for _, p := range h.liveness.peers {
 			if p.down && h.liveness.shares(p) {
 				status.Down = append(status.Down, p.node)

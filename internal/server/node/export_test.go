@@ -9,10 +9,14 @@ import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
 )
 
 // Host returns the node's replicas.
 func (n *Node) Host() *replica.Host { return n.host }
+
+// ReachedStamp returns the highest that the node has read from the clock.
+func (n *Node) ReachedStamp() topology.Stamp { return n.clock.Reached() }
 
 // SealBacklog returns how far the node is behind with its seals.
 func (n *Node) SealBacklog() *segments.Backlog { return n.segments.Backlog() }

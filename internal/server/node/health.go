@@ -35,7 +35,7 @@ func (n *Node) answerProbe(connection net.Conn) {
 
 // Ready returns nil if the node can take a snapshot, is doing its share of the clock's
 // work, has every replica that the ranges count on it or its zone for, with its history, and holds no range that lacks a majority.
-// None of its voters is suspect. The next node may then be restarted or rebooted.
+// None of its voters is suspect, and the clock has passed the marks that it may have forgotten. The next node may then be restarted or rebooted.
 func (n *Node) Ready(ctx context.Context) error {
 	if err := n.migration.Pending(); err != nil {
 		return errors.Join(n.Err(), err)
@@ -111,13 +111,26 @@ func (n *Node) checkReady(ctx context.Context) error {
 			return errCatchingUp
 		}
 		unavailable := unavailableRanges(status)
-		if len(unavailable) == 0 {
+		if len(unavailable) == 0 && !n.hasMarksInDoubt(ctx, status) {
 			return nil
 		}
-		if time.Now().After(deadline) || !wait.Sleep(ctx, electionGrace/20) {
+		if time.Now().Before(deadline) && wait.Sleep(ctx, electionGrace/20) {
+			continue
+		}
+		if len(unavailable) > 0 {
 			return errNoMajority(unavailable[0])
 		}
+		return errCatchingUp
 	}
+}
+
+// hasMarksInDoubt reports whether the next machine to go could end open snapshots, by what this one has forgotten.
+func (n *Node) hasMarksInDoubt(ctx context.Context, status replica.Status) bool {
+	if len(status.Ranges) == 0 || n.clock.Reached() >= status.Forgotten {
+		return false
+	}
+	reading, err := n.clock.Read(ctx)
+	return err != nil || reading.Stamp < status.Forgotten
 }
 
 var errCatchingUp = errors.New("this node's replicas are catching up")

@@ -36,6 +36,30 @@ func TestALostFileLeavesNodesReadyWhileAnotherIsDown(t *testing.T) {
 	c.Eventually(c.Node(0).Ready)
 }
 
+func TestARebootedNodeIsNotReadyWhileMarksThatItForgotAreAhead(t *testing.T) {
+	t.Parallel()
+	// A keeper of the clock waits for longer anyway, and the fourth node is none.
+	c := nodetest.Start(t, 3)
+	slot := c.Add()
+	c.Await(0, "", "ALTER SYSTEM SET shoal.balancing = off")
+	c.Await(0, "", "SELECT shoal.move(range_id, 3, 4) FROM shoal.ranges WHERE start_key = '/' AND NOT 4 = ANY (voters)")
+	c.Eventually(c.Node(slot).Ready)
+	c.Crash(slot)
+	c.Restart(slot)
+	rebooted := c.Node(slot)
+	var forgotten topology.Stamp
+	c.Eventually(func(ctx context.Context) error {
+		status, err := rebooted.Host().Status(ctx)
+		if forgotten = status.Forgotten; err == nil && (forgotten == 0 || forgotten > 2*rebooted.ReachedStamp()+1000) {
+			err = errors.New("the node has yet to find out what it may have forgotten")
+		}
+		return err
+	})
+	if c.Eventually(rebooted.Ready); rebooted.ReachedStamp() < forgotten {
+		t.Errorf("it is ready at stamp %d, and may have forgotten marks up to %d", rebooted.ReachedStamp(), forgotten)
+	}
+}
+
 func TestANodeThatWasCutOffIsNotReadyBeforeItHearsOfTheHistoryThatItMissed(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
