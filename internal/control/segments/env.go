@@ -147,18 +147,21 @@ func (en *env) leadsMeta() bool {
 }
 
 func eachUp(ctx context.Context, members []Member, call func(context.Context, topology.NodeID)) {
-	eachUpApart(ctx, members, 0, call)
+	eachUpApart(ctx, members, 0, func(topology.NodeID) bool { return true }, call)
 }
 
-// eachUpApart is eachUp with a gap before each call but the first few.
-func eachUpApart(ctx context.Context, members []Member, gap time.Duration, call func(context.Context, topology.NodeID)) {
+// eachUpApart is eachUp with a gap before each call that needs a new link, but the first few.
+func eachUpApart(ctx context.Context, members []Member, gap time.Duration, isLinked func(topology.NodeID) bool, call func(context.Context, topology.NodeID)) {
 	const atOnce, unpaced = 32, 16
 	var calling errgroup.Group
 	calling.SetLimit(atOnce)
-	for i, m := range members {
+	dialled := 0
+	for _, m := range members {
 		if m.Up {
-			if gap > 0 && i >= unpaced {
-				wait.Sleep(ctx, gap)
+			if !isLinked(m.ID) {
+				if dialled++; dialled > unpaced {
+					wait.Sleep(ctx, gap)
+				}
 			}
 			calling.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, callTimeout)

@@ -133,7 +133,8 @@ func (cs *census) gatherReports(ctx context.Context, members []Member, stamp top
 		expected = len(last.files)
 	}
 	all := newTally(expected)
-	eachUpApart(ctx, members, handshakeGap/time.Duration(cpu.Cores()), func(ctx context.Context, node topology.NodeID) {
+	isLinked := func(node topology.NodeID) bool { return cs.config.Transport.IsLinked(node, kindReport|transport.Bulk) }
+	eachUpApart(ctx, members, handshakeGap/time.Duration(cpu.Cores()), isLinked, func(ctx context.Context, node topology.NodeID) {
 		encoded, err := transport.CallValue[[]byte](ctx, cs.config.Transport, node, kindReport|transport.Bulk, stamp)
 		mu.Lock()
 		defer mu.Unlock()

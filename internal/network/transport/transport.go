@@ -213,6 +213,11 @@ func (t *Transport) Connections() int {
 	return count
 }
 
+// IsLinked reports whether a message of some kind would need no new link to reach a node.
+func (t *Transport) IsLinked(to topology.NodeID, kind Kind) bool {
+	return to == t.Self() || t.peer(to).links[laneOf(kind)].Load() != nil
+}
+
 // Sent counts the messages, requests and replies that the subsystem of a kind has sent to others.
 func (t *Transport) Sent(kind Kind) uint64 { return t.sent[kind/kindsEach].Load() }
 
