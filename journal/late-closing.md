@@ -48,6 +48,6 @@ Over ten seeds of 15 s, with each held voter standing still for 25 to 200 ms:
 
 ## What stands in the way
 
-- **Two voters that are held at once,** or one while another is down. The first write in flight stops closing at its stamp, and only a majority can pass it. With both followers held a quarter of the time, the reads' p99 is 37.
+- **Two voters that are held at once,** or one while another is down. The first write in flight stops closing at its stamp, and only a majority can pass it: one voter cannot tell a stall from a cut behind which the others go on. `TestReadersOutlastAStallOfOneVoterWhileAnotherIsDown` is expected to fail. With both followers held a quarter of the time, the reads' p99 is 37.
 - **An election takes 20 ms** after its 76, so a leader's long hold costs readers about 50 beyond a lead of 50.
 - **A post's commit is mostly its wait for the beat,** which is 16 or 32 ms once the margin is long. That is the price of fewer packets, and was left.

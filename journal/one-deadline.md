@@ -77,6 +77,14 @@ A statement that locks a table is one of many steps, as a `TRUNCATE` is. By read
 
 Neither was kept. The rows of [two outages](bugs/a-recovered-range-put-off-anothers-refusal.md) and of [slow syncs](bugs/a-saved-write-waited-a-second-too-long-for-the-clock.md) were bugs: those requests met their trouble early, and did not count it.
 
+### From the last progress
+
+"Refuse within 2 s of the last progress, or of learning that the majority is gone" was weighed for 0.7.0, and not built. It is the third rule of the first table with a longer allowance, so it too would let the short message run on, and take the 2 s from every request of more than one step.
+It makes no refusal sooner. It would end the list of late ones only by no longer promising them, and its second half promises nothing, since a node can learn at any time.
+
+The rows that are left are all one fact, and one sentence covers them: a request that is still healthy at 1.45 s is refused after it meets the outage, and not within 2 s of its arrival. The short message is its other side.
+A commit that waits its turn beside queries is one more such request, which `TestACommitThatWaitsItsTurnIsRefusedWithinTwoSecondsOfItsArrival` shows. Only [the building of an index](bugs/building-an-index-waits-through-an-outage.md) waited on after it knew, and that was a bug.
+
 ## The rules in detail, as of 0.6.0
 
 ### Errors

@@ -98,6 +98,8 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A server's death moved most of its zone's quiet nodes](a-servers-death-moved-its-zone.md): K867
 - [A new leader of the meta range could record sound nodes as dead](a-new-leader-recorded-sound-nodes-as-dead.md)
 - [A restart forgot a vouch](a-restart-forgot-a-vouch.md)
+- [A reader of servers' copies blamed an overload for an outage](a-reader-of-copies-blamed-an-overload.md)
+- [Each newcomer waited for a paced census](each-newcomer-waited-for-a-paced-census.md)
 
 ## Floods
 
@@ -109,6 +111,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 
 - [Clients that reconnect at their timeout kept a node down](reconnecting-clients-kept-a-node-down.md)
 - [A starved cluster refused for as long as its load lasted](a-full-server-got-no-window.md)
+- [Senders that give up at once keep a starved cluster down (open)](impatient-senders-keep-a-starved-cluster-down.md): K844
 
 ## The benchmark
 

@@ -246,3 +246,17 @@ func TestANodeThatCouldOnlyRefuseAnswersInstead(t *testing.T) {
 		}
 	})
 }
+
+func TestAPoolThatKeepsItsQueueToItselfGetsAnswersInTimePastThePeak(t *testing.T) {
+	var late tally
+	withPooledNode(t, func(n *pooledNode) {
+		p := n.connect("", 16, false)
+		p.offer(2*peak, 8)
+		time.Sleep(2 * clientTimeout)
+		late = n.sum(p, 4, 6)
+	})
+	if late.answered < 2*peak*8/10 {
+		t.Skipf("expected to fail: %d were answered in time in two seconds, of a peak of %d a second", late.answered, peak)
+	}
+	t.Errorf("%+v: make this a plain test, and remove the known issue", late)
+}

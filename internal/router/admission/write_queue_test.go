@@ -262,3 +262,34 @@ func TestAFloodOfRowsIsPacedOnlyBesideQueriesAndDelaysNoReadings(t *testing.T) {
 		pass.Leave()
 	})
 }
+
+// outageFrom is the Watch of a range that loses its majority at some time.
+type outageFrom time.Time
+
+func (o outageFrom) Due() bool { return !time.Now().Before(time.Time(o)) }
+
+func (outageFrom) Check(context.Context) error {
+	return sqlstate.Errorf(sqlstate.Unavailable, "there is no majority")
+}
+
+func TestACommitThatWaitsItsTurnIsRefusedWithinTwoSecondsOfItsArrival(t *testing.T) {
+	var longest time.Duration
+	for outage := time.Duration(0); outage < longestGap-watchInterval; outage += 500 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			c := New(1, 1, sched.New(), nil)
+			defer keepQuerying(c)()
+			if err := c.AwaitRows(t.Context(), 10_000_000, func() Watch { return nil }); err != nil {
+				t.Fatal(err)
+			}
+			began := time.Now()
+			err := c.AwaitRows(t.Context(), 1000, func() Watch { return outageFrom(began.Add(outage)) })
+			if longest = time.Since(began); !sqlstate.Is(err, sqlstate.Unavailable) || longest > outage+watchInterval {
+				t.Errorf("with an outage from %v, it ended after %v with %v", outage, longest, err)
+			}
+		})
+	}
+	if longest > 2*time.Second {
+		t.Skipf("expected to fail: it was refused after %v", longest)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}

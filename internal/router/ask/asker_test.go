@@ -50,3 +50,17 @@ func TestWritesWaitToShareRoundsAndBeatsOnlyBesideQueries(t *testing.T) {
 		})
 	}
 }
+
+func TestALoaderThatTakesConnectionsInTurnDoesNotWaitForBeats(t *testing.T) {
+	const connections, answerTime = 8, 4 * time.Millisecond
+	view := choose.New(choose.Config{})
+	view.Large.Store(true)
+	var rhythms [connections]wait.Rhythm
+	for request := range 100 * connections {
+		rhythms[request%connections].Note((connections-1)*answerTime, 0)
+	}
+	if New(Config{View: view}).MayKeep(wait.WithRhythm(t.Context(), &rhythms[0])) {
+		t.Skip("expected to fail: it never pauses, and yet is taken to be patient")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}

@@ -70,3 +70,27 @@ func TestCopiesFindTheVoterThatGoesOnAfterALongOutageAtOnce(t *testing.T) {
 		resumeFeeder()
 	})
 }
+
+func TestReadersOutlastAStallOfOneVoterWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	const stall = 400 * time.Millisecond
+	var longest time.Duration
+	stage(t, 7, func(s *scene) {
+		others := s.others(s.keepers.Keepers[0])
+		s.place(1, others[:3]...)
+		reads := s.startLoad(5*time.Millisecond, s.querying(others[0], 1, 1))
+		heal := s.isolate(s.node(others[2]))
+		s.clients.sleep(2 * time.Second)
+		reads.latencies = nil
+		resume := s.pauseNode(s.node(others[1]))
+		s.clients.sleep(stall)
+		resume()
+		s.clients.sleep(time.Second)
+		longest = s.stop(reads, 1)
+		heal()
+	}, func(s *setup) { s.keepers = 1 })
+	if longest > stall/2 {
+		t.Skipf("expected to fail: a read waited %v", longest)
+	}
+	t.Errorf("the longest read now takes %v: make this a plain test, and remove the known issue", longest)
+}
