@@ -283,6 +283,8 @@ type changeBatch struct {
 	keepsOld bool
 	// payer is charged for the rows. It is nil if they replace rows that it has paid for.
 	payer *Session
+	// copyBytes is what the commit takes for each.
+	copyBytes int
 	// keyPrefix starts the hidden keys of the rows that the batch inserts.
 	keyPrefix []byte
 	keyLimit  int
@@ -296,6 +298,9 @@ type changeBatch struct {
 func (c *change) newBatch(x *execution, kind bind.ChangeKind) *changeBatch {
 	b := &changeBatch{table: c.Table, kind: kind, keepsOld: !x.alone() || c.Table.Rules.Any(), payer: x.session, plants: x.plants, keyLimit: maxKeyBytes}
 	b.anySize, b.anyPadding = c.AnySize, c.AnySize
+	if b.copyBytes = rowCopyBytes; c.OnConflict == bind.DoUpdate {
+		b.copyBytes += metRowBytes + metValueBytes*len(c.Table.Columns)
+	}
 	if c.Joins {
 		b.seen = map[commit.RowID]bool{}
 	}
@@ -328,6 +333,7 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 			row = row[width:]
 		}
 		if b.payer != nil {
+			b.payer.expectCopies(b.copyBytes)
 			if err := b.payer.chargeGathered(rowBytes + len(r.oldID.Key) + types.RowFootprint(r.old) + types.RowFootprint(row)); err != nil {
 				return err
 			}

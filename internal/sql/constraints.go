@@ -44,7 +44,7 @@ func (x *execution) keeperWith(env exec.Env, writes *commit.WriteSet) *rules.Kee
 	return &rules.Keeper{
 		Context: x.ctx, Env: env, Catalog: x.catalog, Writes: writes, Plans: &s.engine.rulePlans, Deferred: s.transaction.deferrals.defers,
 		Charge: func(row []types.Value) (int, error) {
-			return excessOf(row), s.charge(rowBytes + types.RowFootprint(row))
+			return excessOf(row), s.chargeRow(types.RowFootprint(row))
 		},
 		ChargeFound: s.chargeFound,
 	}

@@ -27,9 +27,11 @@ const (
 
 	// rowBytes is what a changed row costs, besides values.
 	rowBytes = 200
-	// A commit sorts, indexes and stores copies of its changes, which share their texts. So each takes as much again, up to
-	// mostCopiedBytes. That is reserved past a transaction's first uncopiedBytes, whose copies the collector's room holds.
-	mostCopiedBytes, uncopiedBytes = 600, 64 << 20
+	// A commit sorts, indexes and stores copies of its rows and readings, which share their texts. Each takes so much more
+	// for a while. That is reserved past the first freeCopyBytes, which the collector's room holds.
+	rowCopyBytes, readingCopyBytes, freeCopyBytes = 500, 150, 32 << 20
+	// An upsert that finds its key taken holds metRowBytes more, and metValueBytes for each column: as the row is told, known and revised.
+	metRowBytes, metValueBytes = 600, 4 * int(unsafe.Sizeof(types.Value{}))
 	// stepBytes is what it costs to remember a statement, besides its arguments.
 	stepBytes = 1000
 )
@@ -37,14 +39,26 @@ const (
 // charge counts memory that the transaction holds until it ends.
 func (s *Session) charge(bytes int) error {
 	t := &s.transaction
+	if bytes < 0 {
+		// The changes that are given up take their share of the copies along.
+		t.copyBytes += int(float64(t.copyBytes) * float64(bytes) / float64(t.heldBytes))
+	}
 	t.heldBytes, t.keepsText = t.heldBytes+bytes, true
 	if t.heldBytes > maxWriteBytes {
 		err := sqlstate.Errorf(sqlstate.PastLimit, "a transaction's changes can take at most %d MiB of memory", maxWriteBytes>>20)
 		err.Hint = "Commit in smaller parts. Outside a transaction block, a load of readings can be of any size."
 		return err
 	}
-	t.copiedBytes = min(t.copiedBytes+min(max(bytes, 0), mostCopiedBytes), max(t.heldBytes-uncopiedBytes, 0))
-	return s.changes.Resize(int64(t.heldBytes + t.copiedBytes))
+	return s.changes.Resize(int64(t.heldBytes + max(t.copyBytes-freeCopyBytes, 0)))
+}
+
+// expectCopies has the next charge reserve what the commit will take besides.
+func (s *Session) expectCopies(bytes int) { s.transaction.copyBytes += bytes }
+
+// chargeRow is charge for one more row that the commit is to write, with so many bytes of keys and values.
+func (s *Session) chargeRow(bytes int) error {
+	s.expectCopies(rowCopyBytes)
+	return s.charge(rowBytes + bytes)
 }
 
 // chargeFound counts a stored row that a change has met. The change's own cost covers a row of the usual size.

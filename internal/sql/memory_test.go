@@ -113,12 +113,20 @@ func TestALargeTransactionReservesWhatItsCommitWillCopy(t *testing.T) {
 	withBudget(c, 256<<20)
 	s := c.Session(t)
 	s.Must("CREATE TABLE docs (id int PRIMARY KEY, body text)")
-	// Both are charged about 100 MiB, but long texts are not copied.
+	// Each is charged at most about 100 MiB, but long texts are not copied.
 	s.Must("BEGIN")
 	for first := 0; first < 1000; first += 10 {
 		s.Must(fmt.Sprintf("INSERT INTO docs SELECT %d + g, g || repeat('x', 100000) FROM generate_series(1, 10) g", first))
 	}
 	s.Must("ROLLBACK")
-	_, err := s.Run("BEGIN; INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(g), g FROM generate_series(1, 1000000) g")
-	expectCode(t, err, sqlstate.PastLimit)
+	for _, text := range []string{
+		"INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(g), g FROM generate_series(1, 1000000) g",
+		"INSERT INTO docs SELECT generate_series(1, 250000)",
+		"INSERT INTO docs SELECT generate_series(1, 120000) ON CONFLICT (id) DO UPDATE SET body = ''",
+	} {
+		if _, err := s.Run("BEGIN; " + text); !sqlstate.Is(err, sqlstate.PastLimit) {
+			t.Errorf("%s: %v", text, err)
+		}
+		s.Must("ROLLBACK")
+	}
 }

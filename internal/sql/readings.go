@@ -31,6 +31,7 @@ func (l loading) Charge(bytes int) error      { return l.charge(bytes) }
 func (l loading) Readings() []backend.Reading { return l.transaction.Writes.Readings }
 
 func (l loading) AddReading(reading backend.Reading, since topology.Stamp) {
+	l.expectCopies(readingCopyBytes)
 	l.transaction.Writes.AddReading(reading, since)
 }
 

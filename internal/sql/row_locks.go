@@ -27,6 +27,7 @@ func (x *execution) answerLocking(query *program, width int, tables []*catalog.T
 	var result [][]types.Value
 	err = x.query(query, func(rows [][]types.Value) error {
 		for _, row := range rows {
+			x.session.expectCopies(rowCopyBytes * len(tables))
 			if err := x.session.charge(rowBytes*len(tables) + types.RowFootprint(row)); err != nil {
 				return err
 			}

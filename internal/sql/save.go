@@ -55,7 +55,7 @@ func (s committing) ListRows(ctx context.Context, snapshot backend.Snapshot, tab
 	return s.queryUnhidden(ctx, snapshot, table.ID, bind.Rows(table), func(row []types.Value) error {
 		id, excess := commit.Identify(table, row), excessOf(row)
 		visit(id, excess)
-		return s.charge(rowBytes + len(id.Key) + excess)
+		return s.chargeRow(len(id.Key) + excess)
 	})
 }
 

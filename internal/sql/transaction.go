@@ -38,8 +38,8 @@ type transaction struct {
 	// role has all the rights that its statements have needed.
 	role      catalog.Role
 	heldBytes int
-	// copiedBytes is reserved besides, for the commit.
-	copiedBytes int
+	// copyBytes is what the commit will take besides.
+	copyBytes int
 	// named is a stored catalog in which the tables that it has written have the names by which it did so.
 	named   *catalog.Catalog
 	audited audit.Transaction

@@ -5,7 +5,7 @@ ten million numbers, or 4,000 texts of 32 KB. The machine was shared, so the tim
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| The largest transaction that a node took brought it to 534 to 614 MiB | A change was charged for itself. The commit's sorted copy, its index and the replica's intents took as much again | Past 64 MiB, each change reserves its size again, up to 600 bytes | `TestALargeTransactionReservesWhatItsCommitWillCopy` |
+| The largest transaction that a node took brought it to 534 to 666 MiB | A change was charged for itself. The commit's sorted copy, its index and the replica's intents took up to three times as much | Each row reserves 500 bytes for those, an upsert's more, and a reading 150. The first 32 MiB are free. The largest of nine kinds then peaked at 405 to 478 MiB | `TestALargeTransactionReservesWhatItsCommitWillCopy` |
 | A cascade over wide rows reached 552 MiB before it was refused, and grew with the table | Children were charged only once all had been read. The holders of an upsert's unique values were never charged | Both are charged as they are read | `TestLargeRowsThatAConstraintFindsAreCountedAsTheyAreRead` |
 | A sensor's texts of 60 KB could not be read: "one device gives this query more than 56 MiB". Shorter ones held 94 MiB for a result that streams | A batch had 1,024 texts whatever their length, and nothing paid for them | Texts are decoded 64 at a time and charged, and a batch ends at 1 MiB | `TestLongTextsAreReadAFewAtATime` |
 | An `INSERT` of 12,000 keys into a table with a constraint had not ended after 60 s | Each device was searched for every device's keys: 1.2 million seeks | A lookup's runs are cut between devices, and storage skips the keys before a device's next row | `TestALookupOfManyDevicesKeysSeeksLittleMoreThanItsRows`, `TestManyRangesCostNoMoreSeeksThanADeviceHasRows` |
@@ -18,6 +18,6 @@ ten million numbers, or 4,000 texts of 32 KB. The machine was shared, so the tim
 still taken, which the runs found by shrinking a statement until it was.
 
 **Options that lost.** A higher charge for each row would have halved the documented 512 MiB of a transaction on every node, and made small transactions wait their turn sooner.
-One factor for all would have cost wide rows, whose texts no step copies.
+One factor for all would have cost wide rows, whose texts no step copies. Twice the charge past 64 MiB was tried first, and left a deletion at 631 MiB and an upsert at 666.
 
-**Cost.** On a node of 1 GiB, the largest transaction of short rows or readings is about 40% smaller, by arithmetic. Nodes of over 2.2 GiB still take the full 512 MiB. Parquet files of long texts have up to four times as many row groups.
+**Cost.** A node of 512 MiB now deletes between 307,000 and 361,000 short rows at once, where it took 500,000 and passed its memory. Two million need a node of about 3 GiB. Parquet files of long texts have up to four times as many row groups.
