@@ -62,19 +62,42 @@ func TestAStatusThatIsNotNewerThanItsValuesIsHeld(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. A backfill says only of its own sensors what it has checked.
 func TestABackfillIsHeldIfAStatusHasTakenItsTimeSinceItsCheck(t *testing.T) {
-	const statusTable = readingsTable + 1
-	r, device := newSealedRange(t), keys.Device("p", "l", "d")
-	value := backend.Reading{Device: device, Table: readingsTable, Sensor: "n", Time: epoch + 1}
-	r.do(command.EncodeWrite(nil, command.Terms{Since: r.stamp}, []backend.Reading{value}))
-	r.stamp++
-	terms := command.Terms{Since: r.stamp, Checked: r.stamp, Whole: true, Notes: true, Statuses: []command.StatusTable{{Values: readingsTable, Statuses: statusTable}}}
-	status := backend.Reading{Device: device, Table: statusTable, Sensor: "n.quality", Time: epoch, Detail: &backend.Detail{Text: "Bad", IsText: true}}
-	r.do(command.EncodeWrite(nil, command.Terms{Since: r.stamp}, []backend.Reading{status}))
-	value.Time = epoch
-	if got := apply(r.Range, r.stamp+1, command.EncodeBackfill(nil, terms, []backend.Reading{value}, nil)); len(got.Held) == 0 {
-		t.Skip("expected to fail: the value stands beside the status")
+	const statusTable, none = readingsTable + 1, 0
+	device := keys.Device("p", "l", "d")
+	value := func(at int64) []backend.Reading {
+		return []backend.Reading{{Device: device, Table: readingsTable, Sensor: "n", Time: epoch + at}}
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	status := func(at int64) []backend.Reading {
+		return []backend.Reading{{Device: device, Table: statusTable, Sensor: "n.quality", Time: epoch + at, Detail: &backend.Detail{Text: "Bad", IsText: true}}}
+	}
+	// The backfill has the time 5. The partner has a reading before its check, and gains one afterwards.
+	for _, each := range []struct {
+		before, since int64
+		isHeld        bool
+	}{{none, 5, true}, {2, 5, true}, {7, 5, true}, {none, none, false}, {2, 3, false}, {7, none, false}, {7, 8, false}, {7, 4, false}, {5, none, false}} {
+		for _, roles := range [][2]func(int64) []backend.Reading{{value, status}, {status, value}} {
+			r, own, partner := newSealedRange(t), roles[0], roles[1]
+			r.do(command.EncodeWrite(nil, command.Terms{Since: r.stamp}, own(9)))
+			if each.before != none {
+				r.do(command.EncodeWrite(nil, command.Terms{Since: r.stamp}, partner(each.before)))
+			}
+			r.stamp++
+			terms := command.Terms{Since: r.stamp, Checked: r.stamp, Whole: true, Notes: true, Statuses: []command.StatusTable{{Values: readingsTable, Statuses: statusTable}}}
+			if p := partner(5)[0]; each.before >= 5 {
+				terms.Partners = []command.Partner{{Device: device, Table: p.Table, Sensor: p.Sensor, Through: p.Time}}
+			}
+			if each.since > each.before {
+				r.do(command.EncodeWrite(nil, command.Terms{Since: r.stamp}, partner(each.since)))
+			} else if each.since != none {
+				r.do(command.EncodeBackfill(nil, command.Terms{Since: r.stamp, Checked: r.stamp, Whole: true}, partner(each.since), nil))
+			}
+			// Every replica must say the same after a power cut.
+			check(t, save(r.Range))
+			r.restart()
+			if got := apply(r.Range, r.stamp+1, command.EncodeBackfill(nil, terms, own(5), nil)); len(got.Held) > 0 != each.isHeld {
+				t.Errorf("%+v of %s gave %+v", each, partner(0)[0].Sensor, got)
+			}
+		}
+	}
 }

@@ -45,6 +45,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A DELETE outlasted its deadline, and a savepoint an advisory lock](a-delete-outlasted-its-deadline.md): N1043, N1042
 - [A fast clock's deleted readings came back](a-fast-clocks-readings-came-back.md): N1048
 - [Writes lost their places in a reorder window](writes-lost-their-places-in-a-window.md): N1000, N1001, N1024
+- [Late posts that overlapped parted values from their statuses](late-posts-that-overlapped-parted-statuses.md)
 - [What is left from before finalizing, and from a false vouch](what-is-left-from-before-finalizing.md)
 - [A follower waited 16 s for a paused node](a-follower-waited-for-a-paused-node.md)
 - [Four differences from PostgreSQL](four-differences-from-postgresql.md)

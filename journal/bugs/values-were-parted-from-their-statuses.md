@@ -37,7 +37,7 @@ No cost in time showed above the noise of a shared machine. These are the median
 
 **Left.** In a table that stores late readings, an untagged value and a `Bad` line of the same microsecond can still both be saved if their posts overlap and one is late: 11 and 15 of about 300 values in those random posts.
 Having a backfill heed as a live write does cannot work: every value that is older than the newest status would be held in each round, for ever. The command must say up to which time its writer has checked each partner, which is a further list in it and a further read.
-`TestABackfillIsHeldIfAStatusHasTakenItsTimeSinceItsCheck` is expected to fail.
+That [was built later](late-posts-that-overlapped-parted-statuses.md).
 
 ## What the bytes cannot tell
 

@@ -105,7 +105,9 @@ func (s *readingStream) appendHeld(ctx context.Context, snapshot backend.Snapsho
 			whole = append(whole, own...)
 		}
 	}
-	whole, rejected, err = s.withholdStatuses(ctx, snapshot, whole, rejected, nil)
+	if whole, rejected, err = s.withholdStatuses(ctx, snapshot, whole, rejected, nil); err == nil {
+		whole, rejected, err = s.withholdBare(ctx, snapshot, whole, rejected)
+	}
 	return append(next, whole...), rejected, err
 }
 
@@ -135,7 +137,7 @@ func (s *readingStream) planRound(ctx context.Context, snapshot backend.Snapshot
 	if err != nil {
 		return nil, err
 	}
-	b.terms.Guard = s.guard()
+	b.terms.Guard, b.statuses = s.guard(), s.statusTables(snapshot.Catalog)
 	by := rules{tables: snapshot.Catalog, backfills: s.backfills, notLate: s.options.NotLate}
 	inTurn(b.task, func() { b.decide(by, sorted, verdicts) })
 	switch {
@@ -155,7 +157,9 @@ func (s *readingStream) sendRound(ctx context.Context, snapshot backend.Snapshot
 		long = b.takeLong()
 		rest = b.limit()
 	})
-	err = s.locateOverwritten(ctx, snapshot, b, rest)
+	if err = s.locateOverwritten(ctx, snapshot, b, rest); err == nil {
+		b.partners, err = s.findPartners(ctx, b)
+	}
 	for i := 0; i < len(long) && err == nil; i++ {
 		err = s.backfillTogether(ctx, b, long[i])
 	}
@@ -220,6 +224,9 @@ type backfills struct {
 	fates
 	// replaced has the tombstones of the readings that are overwritten.
 	replaced claims
+	// statuses and partners are those of command.Terms.
+	statuses []command.StatusTable
+	partners partners
 	skipped  []backend.Reading
 	// held has the devices that were left alone, and heldReadings counts what was sent of them.
 	held         map[keys.Key]bool
@@ -285,11 +292,14 @@ func (b *backfills) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int
 	for next, size := within.Start, 0; next < within.End && size < commandBytes; next = b.First(covered.End) {
 		device := keys.Point(next)
 		size += chunkSize(readingsIn(b.late, device)) + chunkSize(readingsIn(b.ahead, device)) + b.kept.of(next).size() + b.replaced.of(next).listed()
+		size += b.partners.within(device).size()
 		replaced, kept = append(replaced, b.replaced.of(next)...), append(kept, b.kept.of(next)...)
 		covered.End = next.Next()
 	}
 	late, ahead := readingsIn(b.late, covered), readingsIn(b.ahead, covered)
-	inTurn(b.task, func() { dst = command.EncodeBackfill(dst, b.termsWith(replaced, kept), late, ahead) })
+	terms := b.termsWith(replaced, kept)
+	terms.Statuses, terms.Partners = b.statuses, b.partners.within(covered)
+	inTurn(b.task, func() { dst = command.EncodeBackfill(dst, terms, late, ahead) })
 	return dst, covered, len(late) + len(ahead)
 }
 

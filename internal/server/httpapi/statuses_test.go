@@ -1,6 +1,8 @@
 package httpapi_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -198,4 +200,33 @@ func TestAHeldValueIsNotSavedWithoutItsTruncatedStatus(t *testing.T) {
 		t.Errorf("got %d %s", got.status, got.body)
 	}
 	postSteps(t, cluster, statusStep{"e", "@ b=1 1", 204, "b 1; a 7 late"})
+}
+
+func TestLatePostsThatOverlapPartNoValueFromItsStatus(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 1)
+	queryText(t, cluster.Connect(0), "ALTER TABLE readings SET (late_readings = 'store')")
+	post := func(device int, rest string) {
+		cluster.Eventually(func(context.Context) error {
+			if got := send(t, "POST", cluster.HTTPURL(0)+"/write?precision=s", fmt.Sprint(tags, device, rest), "Authorization", "Token "+cluster.Keys.Admin.Token); got.status >= 500 {
+				return errors.New(got.body)
+			}
+			return nil
+		})
+	}
+	const devices = 60
+	var posting sync.WaitGroup
+	for device := range devices {
+		// The value is late, or the status is, or both are.
+		post(device, []string{" n=7 9", ",quality=Bad n=-1 9", ",quality=Good n=8 9"}[device%3])
+		for _, rest := range []string{",quality=Bad n=-1 2", " n=7 2"} {
+			posting.Go(func() { post(device, rest) })
+		}
+	}
+	posting.Wait()
+	const outcomes = `SELECT concat(count(*), ' ', count(DISTINCT device)) FROM
+		(SELECT device, ts FROM readings UNION ALL SELECT device, ts FROM text_readings) t WHERE ts = to_timestamp(2)`
+	if got := queryText(t, cluster.Connect(0), outcomes); got != fmt.Sprint(devices, " ", devices) {
+		t.Errorf("each device must have the value or the status, and the counts of those and of their devices are %s", got)
+	}
 }

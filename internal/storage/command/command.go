@@ -84,6 +84,9 @@ const overwrite, correction, checkedDelete, notingWrite = 29, 60, 61, 62
 // heedingWrite is that of a Write with Notes and Statuses. It needs version.V8.
 const heedingWrite = 114
 
+// heedingBackfill is that of a correction with Statuses and Partners. It needs version.V8.
+const heedingBackfill = 81
+
 // Unreject deletes the rows of the rejected readings that it lists as a Reject does, unless they have changed after Since or are locked.
 const Unreject Kind = 30
 
@@ -100,7 +103,7 @@ func KindOf(command []byte) (Kind, error) {
 		return Kind(command[1] &^ 0x80), nil
 	case fixedAppend:
 		return Append, nil
-	case overwrite, correction, notingWrite, heedingWrite:
+	case overwrite, correction, notingWrite, heedingWrite, heedingBackfill:
 		return Write, nil
 	case checkedDelete:
 		return Delete, nil

@@ -13,6 +13,8 @@ func TestFormatsAreAsPinned(t *testing.T) {
 	terms, readings := *wiretest.Sample[Terms](), *wiretest.Sample[[]backend.Reading]()
 	guard := terms.Guard
 	terms.Fixed, terms.Guard = false, Guard{}
+	heeding := terms
+	terms.Statuses = nil
 	var mixed []backend.Reading
 	for i, value := range []float64{1.5, float64(float32(0.1)), math.Pi, -2.25, 3, 4} {
 		device := keys.Device("plant", "line", []string{"d07", "d07", "d08", "d19", "d19", "e"}[i])
@@ -48,6 +50,7 @@ func TestFormatsAreAsPinned(t *testing.T) {
 		wiretest.Bytes("unreject", EncodeUnreject(nil, 1, Guard{}, readings)),
 		wiretest.Bytes("guarded write", EncodeWrite(nil, Terms{Since: terms.Since, Whole: true, Notes: true, Guard: guard}, readings)),
 		wiretest.Bytes("heeding write", EncodeWrite(nil, Terms{Since: terms.Since, Whole: true, Notes: true, Statuses: []StatusTable{{Values: 7, Statuses: 8}}}, readings)),
+		wiretest.Bytes("heeding backfill", EncodeBackfill(nil, heeding, readings, readings)),
 		wiretest.Bytes("guarded decide", (&Change{Kind: Decide, Request: change.Request, Guard: guard}).Encode(nil)),
 		wiretest.Bytes("guarded delete", guardedDeletion.Encode(nil)),
 		wiretest.Bytes("guarded unreject", EncodeUnreject(nil, 1, guard, readings)),

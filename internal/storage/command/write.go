@@ -7,6 +7,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
@@ -44,8 +45,18 @@ type Terms struct {
 	Fixed bool
 	Guard Guard
 	// Statuses has a Write with Notes hold a device if a reading that it would add is not newer than its sensor's statuses, or a status than its values.
-	// It needs version.V8, and no Deletes.
+	// It needs version.V8, and no Deletes unless it is a backfill's.
 	Statuses []StatusTable
+	// Partners exempts some of a backfill's times from that, unless they may have been filled since Checked.
+	Partners []Partner
+}
+
+// Partner is the sensor with another's statuses, or with its values. At a backfill's check it had a reading as new as Through.
+type Partner struct {
+	Device  keys.Key
+	Table   catalog.TableID
+	Sensor  string
+	Through int64
 }
 
 // StatusTable says which table of text keeps the statuses of a table's readings.
@@ -54,6 +65,8 @@ type StatusTable struct{ Values, Statuses catalog.TableID }
 // kind returns the earliest kind byte that can say all the terms.
 func (t *Terms) kind() byte {
 	switch {
+	case t.Checked > Unchecked && len(t.Statuses) > 0:
+		return heedingBackfill
 	case len(t.Replaced) > 1 || len(t.Replaced) == 1 && t.Notes || len(t.Kept) > 0 || t.PassesOverwrites || t.PassesLate:
 		return correction
 	case len(t.Replaced) == 1:
@@ -113,15 +126,11 @@ func encodeWrite(dst []byte, terms Terms, late, ahead []backend.Reading, texts t
 	switch kind {
 	case overwrite:
 		dst = wire.AppendBytes(dst, terms.Replaced[0])
-	case correction:
+	case correction, heedingBackfill:
 		dst = wire.AppendBool(wire.AppendBool(dst, terms.PassesOverwrites), terms.PassesLate)
 		dst = appendDeletes(appendDeletes(dst, terms.Replaced), terms.Kept)
-	case heedingWrite:
-		dst = wire.AppendUint(dst, len(terms.Statuses))
-		for _, each := range terms.Statuses {
-			dst = wire.AppendUint(wire.AppendUint(dst, each.Values), each.Statuses)
-		}
 	}
+	dst = terms.appendStatuses(dst, kind)
 	dst = wire.AppendUint(dst, len(texts.tables))
 	for _, table := range texts.tables {
 		dst = wire.AppendUint(dst, table)
@@ -136,6 +145,36 @@ func encodeWrite(dst []byte, terms Terms, late, ahead []backend.Reading, texts t
 		return dst
 	}
 	return terms.encodeReadings(dst, ahead)
+}
+
+// appendStatuses appends what a kind of Write says of those.
+func (t *Terms) appendStatuses(dst []byte, kind byte) []byte {
+	if kind == heedingWrite || kind == heedingBackfill {
+		dst = wire.AppendUint(dst, len(t.Statuses))
+		for _, each := range t.Statuses {
+			dst = wire.AppendUint(wire.AppendUint(dst, each.Values), each.Statuses)
+		}
+	}
+	if kind == heedingBackfill {
+		dst = wire.AppendUint(dst, len(t.Partners))
+		for _, each := range t.Partners {
+			dst = wire.AppendInt(wire.AppendBytes(wire.AppendUint(wire.AppendBytes(dst, each.Device), each.Table), each.Sensor), each.Through)
+		}
+	}
+	return dst
+}
+
+func (t *Terms) readStatuses(in *wire.Reader, kind byte) {
+	if kind == heedingWrite || kind == heedingBackfill {
+		for range in.Count() {
+			t.Statuses = append(t.Statuses, StatusTable{catalog.TableID(in.Uint()), catalog.TableID(in.Uint())})
+		}
+	}
+	if kind == heedingBackfill {
+		for range in.Count() {
+			t.Partners = append(t.Partners, Partner{keys.Key(in.Text()), catalog.TableID(in.Uint()), in.Text(), in.Int()})
+		}
+	}
 }
 
 func (t *Terms) encodeReadings(dst []byte, readings []backend.Reading) []byte {
@@ -205,17 +244,14 @@ func (e *Envelope) Reset(command []byte) error {
 	kind, guard, in := readHead(command)
 	e.Guard = guard
 	e.Since, e.Checked, e.Whole = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), kind != byte(Write)
-	switch e.Notes = kind == notingWrite || kind == heedingWrite || kind == correction; kind {
+	switch e.Notes = kind == notingWrite || kind == heedingWrite || kind == correction || kind == heedingBackfill; kind {
 	case overwrite:
 		e.Replaced = readDeletes(&in, 1)
-	case correction:
+	case correction, heedingBackfill:
 		e.PassesOverwrites, e.PassesLate = in.Bool(), in.Bool()
 		e.Replaced, e.Kept = readDeletes(&in, in.Count()), readDeletes(&in, in.Count())
-	case heedingWrite:
-		for range in.Count() {
-			e.Statuses = append(e.Statuses, StatusTable{catalog.TableID(in.Uint()), catalog.TableID(in.Uint())})
-		}
 	}
+	e.readStatuses(&in, kind)
 	for range in.Count() {
 		e.TextTables = append(e.TextTables, catalog.TableID(in.Uint()))
 	}

@@ -116,7 +116,7 @@ func (r *storedRange) heldDevices(e *command.Envelope) (held map[keys.Key]bool, 
 			})
 			overtaken = overtaken || deleted
 			filled := s.filled > e.Checked && (s.deleted > e.Checked || slices.ContainsFunc(s.readings, func(r correctedReading) bool { return slices.Contains(runs.Times, r.time) }))
-			if deleted || i == 0 && filled || i == 1 && (e.Checked != 0 && runs.Times[0] <= left || r.isBehindStatuses(e, &runs)) {
+			if deleted || i == 0 && filled || i == 1 && e.Checked != 0 && runs.Times[0] <= left || r.isBehindStatuses(e, &runs) {
 				held[keys.Key(runs.Device)] = true
 			}
 		}

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"shoal/internal/contract/backend"
@@ -56,7 +57,17 @@ func (r *storedRange) isBehindStatuses(e *command.Envelope, runs *command.Runs) 
 	}
 	partner := map[catalog.TableID]catalog.TableID{correctedTable: statusTable, statusTable: correctedTable}[runs.Sensors[runs.Sensor].Table]
 	_, own := r.sensorOfRun(runs).newest()
-	_, other := r.contents[deviceNumber(keys.Key(runs.Device))].sensorOf(partner).newest()
+	s := r.contents[deviceNumber(keys.Key(runs.Device))].sensorOf(partner)
+	_, other := s.newest()
+	if e.Checked > command.Unchecked {
+		// A backfill has looked at the times up to Through, unless those have changed since.
+		own = math.MinInt64
+		for _, p := range e.Partners {
+			if p.Table == partner && p.Device == keys.Key(runs.Device) && max(s.deleted, s.filled) <= e.Checked {
+				own = p.Through
+			}
+		}
+	}
 	return slices.ContainsFunc(runs.Times, func(time int64) bool { return time > own && time <= other })
 }
 
