@@ -79,7 +79,7 @@ func (e *Eraser) Run(ctx context.Context) (err error) {
 	return err
 }
 
-// pass erases what one snapshot shows, and reports whether that was anything.
+// pass erases what one snapshot shows, and reports whether another pass is needed.
 func (e *Eraser) pass(ctx context.Context, id catalog.TableID) (found bool, _ error) {
 	snapshot, err := e.Committer.Reader.Snapshot(ctx)
 	if err != nil {
@@ -88,6 +88,10 @@ func (e *Eraser) pass(ctx context.Context, id catalog.TableID) (found bool, _ er
 	table := snapshot.Catalog.TableByID(id)
 	if table == nil {
 		return false, nil
+	}
+	if snapshot.Catalog.ColumnsInDoubt {
+		// A recovery has yet to find the columns that only the rows have, and storing those again would cut them off.
+		return true, nil
 	}
 	query, err := exec.Compile(nil, snapshot.Catalog.ClusterVersion, bind.RowsWithValues(table, table.DroppedColumns()))
 	if err != nil {

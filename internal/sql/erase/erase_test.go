@@ -11,6 +11,7 @@ import (
 	"shoal/internal/sql/erase"
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -124,6 +125,21 @@ func TestATransactionThatHasReadAnErasedValueCannotStoreItAgain(t *testing.T) {
 		await()
 		if _, err := s.Run("COMMIT"); !sqlstate.Is(err, sqlstate.Conflict) || secrets(t, c, "orders") != 0 {
 			t.Errorf("its commit gave %v, and left %d values", err, secrets(t, c, "orders"))
+		}
+	})
+}
+
+func TestNoRowIsStoredAgainWhileARecoveryHasTheColumnsInDoubt(t *testing.T) {
+	onFakeClock(t, func(t *testing.T, c *sqltest.Cluster, s *sqltest.Session, await func()) {
+		s.Must(orders)
+		s.Must("ALTER TABLE orders DROP COLUMN phone")
+		for _, inDoubt := range []bool{true, false} {
+			if err := c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error { c.ColumnsInDoubt = inDoubt; return nil }); err != nil {
+				t.Fatal(err)
+			}
+			if await(); (secrets(t, c, "orders") == 600) != inDoubt {
+				t.Errorf("with doubt %v, %d values are stored", inDoubt, secrets(t, c, "orders"))
+			}
 		}
 	})
 }
