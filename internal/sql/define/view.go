@@ -23,8 +23,9 @@ func (e *editor) createPlainView(node *pg.ViewStmt) error {
 		return err
 	}
 	if view := e.catalog.Views[node.View.Relname]; !view.Revised && e.catalog.ClusterVersion >= version.V8 {
-		restoreOrigins(e.catalog, view)
-		spellOutOrigins(e.catalog, view)
+		if warning := reviseOldView(e.catalog, asOfVersion7(e.catalog), view); warning != "" {
+			e.notices = append(e.notices, warning)
+		}
 	}
 	return nil
 }

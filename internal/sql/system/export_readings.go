@@ -3,7 +3,6 @@ package system
 import (
 	"crypto/sha256"
 	"encoding/json"
-	"fmt"
 
 	"github.com/jackc/pgerrcode"
 
@@ -114,7 +113,7 @@ func exportMoment(s Session, _ []types.Value) (types.Value, error) {
 		return types.Null(), err
 	}
 	accounts, err := exportAccounts(s, nil)
-	moment.Accounts = fmt.Sprintf("%x", sha256.Sum256([]byte(accounts.Text())))
+	moment.SetAccounts(sha256.Sum256([]byte(accounts.Text())))
 	text, _ := json.Marshal(moment)
 	return types.NewText(string(text)), err
 }

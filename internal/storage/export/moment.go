@@ -1,6 +1,9 @@
 package export
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
+	"strings"
 	"time"
 
 	"shoal/internal/values/catalog"
@@ -15,11 +18,24 @@ type Moment struct {
 	Cluster string         `json:"cluster"`
 	Stamp   topology.Stamp `json:"stamp"`
 	Tables  []LoggedTable  `json:"tables"`
-	// Accounts is a digest of the users and tokens.
+	// Accounts is a digest of the users and tokens. From version 8 it starts with finalized.
 	Accounts string `json:"accounts"`
-	// Version is the cluster's, from 8 on.
+	// Version is the cluster's, from 8 on. The backup command of release 0.6.0 drops it.
 	Version version.Cluster `json:"version,omitempty"`
 }
+
+// finalized stands in a field that release 0.6.0 copies into its backups, and only ever compares.
+const finalized = "8:"
+
+// SetAccounts takes their digest, once the Version is set.
+func (m *Moment) SetAccounts(digest [sha256.Size]byte) {
+	if m.Accounts = hex.EncodeToString(digest[:]); m.Version >= version.V8 {
+		m.Accounts = finalized + m.Accounts
+	}
+}
+
+// IsOfVersion8 reports whether its cluster had that version or a later one, whichever program has kept it. It may be nil.
+func (m *Moment) IsOfVersion8() bool { return m != nil && strings.HasPrefix(m.Accounts, finalized) }
 
 // LoggedTable is one of a moment's.
 type LoggedTable struct {

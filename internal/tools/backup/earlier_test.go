@@ -77,14 +77,35 @@ func TestAllDataIsRestoredEvenIfAViewOrADefaultCannotBe(t *testing.T) {
 func TestOnlyAnEarlierBackupsTablesTakeAnyStatusForGood(t *testing.T) {
 	t.Parallel()
 	const lenient = "SELECT coalesce(string_agg(name, ' ' ORDER BY name), '') FROM shoal.definitions WHERE statement LIKE '%good_statuses = ''*''%'"
-	for want, source := range map[string]*nodetest.Cluster{
-		"readings.good_statuses text_readings.good_statuses": nodetest.Start(t, 1, nodetest.Unfinalized),
-		"": nodetest.Start(t, 1),
+	// The backup command of release 0.6.0 does not write the cluster's version.
+	byLastRelease := backUp(t, nodetest.Start(t, 1))
+	editManifest(t, byLastRelease, `"version": 8`, `"version": 0`)
+	for dir, want := range map[string]string{
+		backUp(t, nodetest.Start(t, 1, nodetest.Unfinalized)): "readings.good_statuses text_readings.good_statuses",
+		backUp(t, nodetest.Start(t, 1)):                       "",
+		byLastRelease:                                         "",
 	} {
-		_, restored, err := restoreNew(t, backUp(t, source))
-		if got := valueOf(t, restored, lenient); err != nil || got != want {
-			t.Errorf("got %q and %v, want %q", got, err, want)
+		manifest, restored, err := restoreNew(t, dir)
+		if got := valueOf(t, restored, lenient); err != nil || got != want || (len(manifest.Advice) > 0) != (want != "") {
+			t.Fatalf("got %q and %v, want %q; the restore advises %q", got, err, want, manifest.Advice)
 		}
+		for _, advice := range manifest.Advice {
+			mustRun(t, restored, advice.Statement)
+		}
+		if got := valueOf(t, restored, lenient); got != "" {
+			t.Errorf("the advice leaves %q", got)
+		}
+	}
+}
+
+func TestARestoreNamesTheOldViewsWhoseMonthsItChanges(t *testing.T) {
+	t.Parallel()
+	source := nodetest.Start(t, 1, nodetest.AtVersion6)
+	mustRun(t, source.Connect(0), "CREATE VIEW billed AS SELECT time_bucket('1 month', ts, origin => '2026-01-15') FROM readings",
+		"CREATE VIEW hourly AS SELECT time_bucket('1 hour', ts) FROM readings")
+	manifest, _, err := restoreNew(t, backUp(t, source))
+	if err != nil || len(manifest.OldViews) != 1 || !strings.HasPrefix(manifest.OldViews[0], "billed was made by") {
+		t.Errorf("got %v, and the warnings %q", err, manifest.OldViews)
 	}
 }
 

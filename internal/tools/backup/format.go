@@ -80,8 +80,10 @@ type Manifest struct {
 	Added int64 `json:"-"`
 	// KeptAccounts, after a restore, lists the users and tokens that the cluster already had, with other secrets.
 	KeptAccounts []string `json:"-"`
-	// Advice, after a restore of some tables, has what differs from their namesakes in the cluster.
+	// Advice, after a restore, has what differs from the tables' namesakes in the cluster, or from new tables.
 	Advice []Advice `json:"-"`
+	// OldViews, after a restore, has the cluster's warnings on the views of an earlier release.
+	OldViews []string `json:"-"`
 	// Withheld, after a restore, holds the retentions that were not set because they would hide some
 	// of what was restored. Each is the statements for one table and its companions.
 	Withheld []string `json:"-"`

@@ -34,7 +34,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	target.Await(ctx)
 	schema := schemaMaker{target: target, manifest: manifest, isPartial: isPartial, ruleTables: map[string]string{}}
 	// A paused node could drop a table long after the restore had succeeded without it.
-	if err := target.RetryUnlessSilent(ctx, 0, joined(ctx, func(connection *pgx.Conn) error { return schema.try(ctx, connection) })); err != nil {
+	if err := target.RetryUnlessSilent(client.WithWarnings(ctx, manifest.noteOldView), 0, joined(ctx, func(connection *pgx.Conn) error { return schema.try(ctx, connection) })); err != nil {
 		return nil, err
 	}
 	ctx, omitted := client.Reached(ctx), slices.Concat(schema.omitted, dropShadowed(manifest), manifest.loosened)

@@ -237,6 +237,9 @@ func printNotes(command *cobra.Command, manifest *backup.Manifest, wantsUsers bo
 		command.PrintErrln("the backup comes from nodes of an earlier release, which do not list every stretch that a DELETE has removed; " +
 			"once it is restored, a table that stores late readings may take deleted ones again")
 	}
+	for _, warning := range manifest.OldViews {
+		command.PrintErrln(warning)
+	}
 	for _, advice := range manifest.Advice {
 		fmt.Fprintf(out, "%s; to change that, run: %s\n", advice.Reason, advice.Statement)
 	}

@@ -86,7 +86,7 @@ func (d *readingsDecoder) judge(c *statusColumn, cell string) (judged judgement,
 func (d *readingsDecoder) checkStatusesAreKnown() error {
 	for _, c := range d.statuses {
 		heading := d.headings[c.column]
-		if unknown, isThere := d.facts.Load(unknownStatus(cmp.Or(vocabulary.Plain(heading), heading))); isThere && d.good != quality.AnyUnknown {
+		if unknown, isThere := d.facts.Load(unknownStatus(cmp.Or(vocabulary.Plain(heading), heading))); isThere && !d.good.TakesUnknown() {
 			return ambiguous("the column %[1]q has the status %[2]q, and nothing says whether that is good or bad; list it with --good-statuses or --bad-statuses, "+
 				"or give --ignore %[1]q if it says nothing against a reading", heading, unknown.(answer).text)
 		}

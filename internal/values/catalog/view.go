@@ -11,6 +11,9 @@ const FunctionsOption = "functions_of"
 // UnrevisedRelease is the last one before cluster version 7.
 const UnrevisedRelease = "0.5.0"
 
+// MadeUnrevised follows the name in each warning on a view of that time.
+const MadeUnrevised = " was made by release " + UnrevisedRelease + " or earlier, and "
+
 // UnrevisedOption is FunctionsOption as CREATE VIEW takes it.
 const UnrevisedOption = FunctionsOption + " = '" + UnrevisedRelease + "'"
 

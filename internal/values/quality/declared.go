@@ -47,6 +47,11 @@ func (l GoodList) At(cluster version.Cluster) GoodList {
 	return l
 }
 
+// TakesUnknown reports whether it has AnyUnknown, alone or among others.
+func (l GoodList) TakesUnknown() bool {
+	return slices.ContainsFunc(strings.Split(string(l), ","), func(listed string) bool { return GoodList(strings.TrimSpace(listed)) == AnyUnknown })
+}
+
 // Settles reports whether the list says all that there is to know of a status: that it is good, as a blank one always is.
 // OPC DA's good codes are left to the rule, since they also tell what their sensor's 0 means.
 func (l GoodList) Settles(status string) bool {
@@ -54,7 +59,7 @@ func (l GoodList) Settles(status string) bool {
 		return false
 	}
 	for listed := range strings.SplitSeq(string(l), ",") {
-		if areSame(strings.TrimSpace(status), strings.TrimSpace(listed)) && GoodList(listed) != AnyUnknown {
+		if listed = strings.TrimSpace(listed); areSame(strings.TrimSpace(status), listed) && GoodList(listed) != AnyUnknown {
 			return true
 		}
 	}
@@ -65,10 +70,16 @@ func (l GoodList) Settles(status string) bool {
 func (c Codes) Understands(status string) bool {
 	const uncertain, classicBits, firstSevere = 0x40, 0xFFFF, 1 << 30
 	code, isCode := Code(status)
+	_, label := SplitLabel(strings.TrimSpace(status))
 	switch {
-	case isSaidInWords(status) || c.IsBad(status):
+	case c.IsBad(status):
 		return true
-	case !isCode:
+	case saysBoth(status):
+		return false
+	case isSaidInWords(status):
+		return true
+	// A 0 is good in one system and bad in another, and a label that is not understood may say which.
+	case !isCode, code == 0 && c == Unstated && label != "":
 		return false
 	}
 	isClassicUncertain := code&classicBits >= uncertain && code&classicBits < uncertain+28
@@ -76,6 +87,12 @@ func (c Codes) Understands(status string) bool {
 	isProvisional := code >= 200 && code <= 203
 	// OPC UA's other codes have their lower half clear, but for flags that a sure severity outweighs.
 	return c != Unstated || code&classicBits == 0 || code >= firstSevere || IsClassicGood(status) || isClassicUncertain || isProvisional
+}
+
+// saysBoth reports whether a status starts by saying good, and goes on with a bad one, as in "Good (Bad)".
+func saysBoth(status string) bool {
+	m := goodAndMore.FindStringSubmatch(strings.TrimSpace(status))
+	return m != nil && Unstated.IsBad(m[1])
 }
 
 // isSaidInWords reports whether a status, or the label of its code, says that it is good, uncertain or bad.

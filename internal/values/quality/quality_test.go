@@ -62,3 +62,14 @@ func TestGoodIsUnderstoodWhereverBadWouldBe(t *testing.T) {
 		}
 	}
 }
+
+func TestAStatusThatMaySayEitherIsNotUnderstood(t *testing.T) {
+	for status, want := range map[string]bool{
+		"Good (Bad)": false, "GOOD_BAD": false, "OK / Error": false, "Good - Comm Failure": false, "0 (Ungültig)": false,
+		"Good (no error)": true, "Good_LocalOverride": true, "Good (192)": true, "Good (0)": true, "0 (Good)": true, "192 (Gut)": true, "0": true, "Uncertain (Sensor Failure)": true,
+	} {
+		if got := Unstated.Understands(status); got != want {
+			t.Errorf("%q: got %t", status, got)
+		}
+	}
+}

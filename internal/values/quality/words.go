@@ -26,6 +26,8 @@ var (
 	// goodStart matches a quality that starts by saying that it is not bad.
 	goodStart = regexp.MustCompile(`^((?i:good|ok|uncertain|questionable)(\b|_)|(Good|Uncertain)[A-Z])`)
 	goodName  = regexp.MustCompile(`(?i)good|uncertain`)
+	// goodAndMore matches a quality that says good and then, set apart, some further words.
+	goodAndMore = regexp.MustCompile(`(?i)^(?:good|ok)[-_/:=,;| (\[]+(\pL.*?)[)\]]?$`)
 	// labelledCode matches a code before or after its name, as in "0 (Bad)", "0 - Bad", "Bad (0)" and "(0) Bad".
 	labelledCode = regexp.MustCompile(`(?i)^(?:` + codePattern + `[-:= (\[]+(\pL.*?)[)\]]?|(\pL.*?) ?[(\[]` + codePattern + `[)\]]|[(\[]` + codePattern + `[)\]][-:= ]*(\pL.*))$`)
 	// groupedCode matches ten digits in groups of three, and exponentCode a number that may have as many.
