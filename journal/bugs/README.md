@@ -157,6 +157,10 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Statuses that nothing explained were taken for good](statuses-were-taken-for-good.md): K812, P804
 - [`good_statuses` did not reach an import, and hid OPC DA's 192](good-statuses-did-not-reach-an-import.md): N1040, N1041
 - [Kafka's times went by a sensor's spelling, and a member waited past a partition's end](kafka-hashed-a-sensors-spelling-and-waited-past-the-end.md): N1044, N1045, N1046
+- [A replay from Kafka got other times](a-replay-from-kafka-got-other-times.md): N1046, N1050
+- [Two holders of a session each saved a message with no timestamp](two-holders-saved-one-untimed-message.md)
+- [A Kafka member waited for its join, and members do not wait for each other](a-kafka-member-waited-for-its-join.md): K845
+- [A restore finalized in silence, or twice](a-restore-finalized-in-silence.md): N1049
 - [Small statements waited among large ones](small-statements-waited-among-large-ones.md): N1020, N1021, N1022
 - [Stalled disks stop the readers of a pending commit](stalled-disks-stop-the-readers-of-a-pending-commit.md): N1003, open
 - [A value stood beside another line's status](a-value-stood-beside-another-lines-status.md): K810

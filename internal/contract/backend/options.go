@@ -4,9 +4,12 @@ import (
 	"context"
 	"time"
 
-	"shoal/internal/contract/scan"
 	"shoal/internal/values/topology"
 )
+
+// ReceiptLead and ReceiptReach are how long before and after a line's time its receipt is looked for.
+// The first is short, so that a sender whose numbers start again meets none of its former ones.
+const ReceiptLead, ReceiptReach = 999 * time.Microsecond, 100 * time.Millisecond
 
 // WriteOptions is who writes some readings, and what they have done ahead of that. The zero value is for the node's own writes.
 type WriteOptions struct {
@@ -19,8 +22,9 @@ type WriteOptions struct {
 	// It brings back no reading that was deleted or truncated after HeldSince or, if that is 0, deleted shortly before.
 	Undated   int64
 	HeldSince topology.Stamp
-	// NotLate has the times at which a late reading is rejected, even by a table that stores those.
-	NotLate []scan.Window
+	// ReceiptKey, unless it is empty, is that of the text fields which tell their lines from all others of their sensors within ReceiptReach.
+	// From cluster version 8, a line takes the time at which such a text of its own is stored.
+	ReceiptKey string
 	// Charge, if it is set, is asked before WriteTogether holds that many bytes of one device at once.
 	Charge func(bytes int) error
 	// Turn spares the first batch its wait for room.

@@ -84,6 +84,8 @@ const (
 	TaskDeviceCodes Task = 115
 	// TaskNewestTime finds the latest time at which a table has had a reading. It needs version.V8.
 	TaskNewestTime Task = 80
+	// TaskReceipts finds the times at which some texts are stored. It needs version.V8.
+	TaskReceipts Task = 120
 	// TaskSettle compares readings with those that are stored. It needs version.V7.
 	TaskSettle Task = 72
 )

@@ -138,7 +138,7 @@ func (s *readingStream) planRound(ctx context.Context, snapshot backend.Snapshot
 		return nil, err
 	}
 	b.terms.Guard, b.statuses = s.guard(), s.statusTables(snapshot.Catalog)
-	by := rules{tables: snapshot.Catalog, backfills: s.backfills, notLate: s.options.NotLate}
+	by := rules{tables: snapshot.Catalog, backfills: s.backfills}
 	inTurn(b.task, func() { b.decide(by, sorted, verdicts) })
 	switch {
 	case s.doubtful:

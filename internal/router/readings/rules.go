@@ -19,12 +19,6 @@ type rules struct {
 	tables *catalog.Catalog
 	// backfills is set in an admin's backfill, which fills any vacant time.
 	backfills bool
-	// notLate is WriteOptions.NotLate.
-	notLate []scan.Window
-}
-
-func isWithin(windows []scan.Window, time int64) bool {
-	return slices.ContainsFunc(windows, func(w scan.Window) bool { return w.From <= time && time <= w.To })
 }
 
 // fates is what becomes of some sorted readings. A repeat is in none of its lists.
@@ -55,7 +49,7 @@ func (f *fates) decide(by rules, sorted []backend.Reading, verdicts []verdict) {
 			if first.Table != table {
 				table, stores = first.Table, storesLate(by.tables, first.Table)
 			}
-			f.decideTime(sorted[start:end], verdicts[start:end], stores && !isWithin(by.notLate, first.Time), by.backfills)
+			f.decideTime(sorted[start:end], verdicts[start:end], stores, by.backfills)
 		}
 		if saved = len(f.late) + len(f.ahead) - saved; saved == 0 || saved > backend.AtomicReadings {
 			f.kept, f.behind = f.kept[:kept], f.behind[:behind]

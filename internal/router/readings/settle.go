@@ -92,12 +92,24 @@ func (s *readingStream) compare(ctx context.Context, terms command.Terms, sorted
 
 // askVerdicts has a task judge sorted readings where their sensors are stored.
 func (s *readingStream) askVerdicts(ctx context.Context, task protocol.Task, stamp topology.Stamp, terms command.Terms, sorted []backend.Reading) ([]verdict, error) {
+	verdicts := make([]verdict, len(sorted))
+	err := s.askAbout(ctx, task, stamp, terms, sorted, func(first, count int, result []byte) error {
+		return readVerdicts(result, verdicts[first:first+count])
+	})
+	if err != nil {
+		return nil, err
+	}
+	return verdicts, nil
+}
+
+// askAbout gives a task some sorted readings at a time, where their sensors are stored. read takes each result, and which readings it is of.
+func (s *readingStream) askAbout(ctx context.Context, task protocol.Task, stamp topology.Stamp, terms command.Terms, sorted []backend.Reading,
+	read func(first, count int, result []byte) error) error {
 	w := s.writer
 	// A read above the clock would make the ranges close further ahead than their lead.
 	if err := w.asker.AwaitVisible(ctx, stamp); err != nil {
-		return nil, err
+		return err
 	}
-	verdicts := make([]verdict, len(sorted))
 	for first := 0; first < len(sorted); {
 		readings := sorted[first : first+comparedTogether(sorted[first:])]
 		asked := protocol.Query{
@@ -106,15 +118,13 @@ func (s *readingStream) askVerdicts(ctx context.Context, task protocol.Task, sta
 		}
 		inTurn(cpu.From(ctx), func() { asked.Args = command.EncodeWrite(nil, terms, readings) })
 		spans := w.spansHolding(len(readings), func(i int) keys.Key { return readings[i].Device })
-		_, err := w.asker.Gather(ctx, &asked, spans, func(served protocol.Part) error {
-			return readVerdicts(served.Result, verdicts[first:first+len(readings)])
-		})
+		_, err := w.asker.Gather(ctx, &asked, spans, func(served protocol.Part) error { return read(first, len(readings), served.Result) })
 		if err != nil {
-			return nil, err
+			return err
 		}
 		first += len(readings)
 	}
-	return verdicts, nil
+	return nil
 }
 
 // comparedTogether returns how many of some readings one read compares. It cuts only

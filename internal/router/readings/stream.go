@@ -221,6 +221,9 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 
 // prepare sets aside the readings that must not be appended, and sorts the others.
 func (s *readingStream) prepare(ctx context.Context, snapshot backend.Snapshot, readings []backend.Reading) ([]backend.Reading, []rejectedReading, error) {
+	if err := s.followReceipts(ctx, snapshot, readings); err != nil {
+		return nil, nil, err
+	}
 	if s.options.WithStatuses {
 		if err := s.judgeZeros(ctx, snapshot, readings); err != nil {
 			return nil, nil, err

@@ -110,7 +110,7 @@ func (s *readingStream) withholdStatuses(ctx context.Context, snapshot backend.S
 	s.checked = max(s.checked, snapshot.Stamp)
 	verdicts, err := s.compare(ctx, command.Terms{Checked: max(s.checked, s.highest)}, asked)
 	for i, v := range verdicts {
-		stores := storesLate(snapshot.Catalog, asked[i].Table) && !isWithin(s.options.NotLate, asked[i].Time)
+		stores := storesLate(snapshot.Catalog, asked[i].Table)
 		suspects[asked[i].Line].note(&asked[i], v, !s.backfills && v.isLate(stores))
 	}
 	for _, each := range suspects {

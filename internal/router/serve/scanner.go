@@ -294,6 +294,8 @@ func (s *scanner) runTask() (resume keys.Key, err error) {
 		s.result, err = readings.FindCodes(asked.Task, asked.Args, s.views, s.result[:0])
 	case protocol.TaskSettle, protocol.TaskSettleSealed:
 		s.result, err = readings.Compare(asked.Task, asked.Args, s.views, s.result[:0])
+	case protocol.TaskReceipts:
+		s.result, err = readings.FindReceipts(asked.Args, s.views, s.result[:0])
 	case protocol.TaskLocate:
 		s.result, err = readings.Locate(asked.Args, s.views, s.result[:0])
 	case protocol.TaskLastCorrections:

@@ -9,11 +9,9 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/contract/scan"
 	"shoal/internal/server/ingest"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/sql/audit"
@@ -44,8 +42,8 @@ const (
 	deadlineHeader, stampHeader = "X-Shoal-Deadline", "X-Shoal-Stamp"
 	// heldHeader has ingest.Post.HeldSince.
 	heldHeader = "X-Shoal-Held-Since"
-	// notLateHeader has ingest.Post.NotLate, as up to mostNotLate of FROM-TO with commas between them.
-	notLateHeader, mostNotLate = "X-Shoal-Not-Late", 100
+	// receiptHeader has ingest.Post.ReceiptKey.
+	receiptHeader = "X-Shoal-Receipt"
 )
 
 // decoding is a body's text, and the memory to decode it.
@@ -161,14 +159,14 @@ func refusePost(w http.ResponseWriter, r *http.Request, status int, message stri
 
 func (a *api) write(w http.ResponseWriter, r *http.Request, p *post) *statusError {
 	var err error
-	if failed := cmp.Or(p.readDeadline(w, r), p.readHeldSince(r), p.readNotLate(r)); failed != nil {
+	if failed := cmp.Or(p.readDeadline(w, r), p.readHeldSince(r)); failed != nil {
 		return failed
 	}
 	if p.Deadline == 0 && connOf(r).sinceInput() > defaultPatience {
 		return unavailable(errStale)
 	}
 	query := r.URL.Query()
-	p.Reject = ""
+	p.Reject, p.ReceiptKey = "", r.Header.Get(receiptHeader)
 	for _, reason := range query["reject"] {
 		if slices.Contains(backend.SendersReasons, backend.RejectReason(reason)) {
 			p.Reject = backend.RejectReason(reason)
@@ -232,23 +230,6 @@ func (p *post) readHeldSince(r *http.Request) *statusError {
 		return &statusError{http.StatusBadRequest, fmt.Errorf("%s must be a whole number, such as a reply's %s", heldHeader, stampHeader)}
 	}
 	p.HeldSince = topology.Stamp(stamp)
-	return nil
-}
-
-func (p *post) readNotLate(r *http.Request) *statusError {
-	list := r.Header.Get(notLateHeader)
-	if list == "" {
-		return nil
-	}
-	for spelled := range strings.SplitSeq(list, ",") {
-		first, last, _ := strings.Cut(strings.TrimSpace(spelled), "-")
-		from, fromErr := strconv.ParseInt(first, 10, 64)
-		to, toErr := strconv.ParseInt(last, 10, 64)
-		if cmp.Or(fromErr, toErr) != nil || to < from || len(p.NotLate) == mostNotLate {
-			return &statusError{http.StatusBadRequest, fmt.Errorf("%s must be up to %d of FROM-TO in Unix microseconds, with commas between them", notLateHeader, mostNotLate)}
-		}
-		p.NotLate = append(p.NotLate, scan.Window{From: from, To: to})
-	}
 	return nil
 }
 

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/contract/scan"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
@@ -67,8 +66,8 @@ type Post struct {
 	Deadline backend.Deadline
 	// HeldSince, unless it is 0, is the stamp since which its lines may have been saved by another post.
 	HeldSince topology.Stamp
-	// NotLate is WriteOptions.NotLate.
-	NotLate []scan.Window
+	// ReceiptKey is WriteOptions.ReceiptKey.
+	ReceiptKey string
 	// Connection is the one that it came by.
 	Connection backend.Sender
 	// Sender is the user or token, and Client its address.
@@ -119,7 +118,7 @@ func (s *Saver) write(ctx context.Context, p *Post, pieces iter.Seq[*lineproto.B
 	_ = p.Task.Enter() // If the sender has gone, the pieces end early.
 	var stream backend.ReadingStream
 	untimedBefore, options := p.Untimed, backend.WriteOptions{
-		By: p.Author(), Since: p.Snapshot.Stamp, Undated: p.undated(), HeldSince: p.HeldSince, NotLate: p.NotLate, Turn: p.Turn, WithStatuses: true,
+		By: p.Author(), Since: p.Snapshot.Stamp, Undated: p.undated(), HeldSince: p.HeldSince, ReceiptKey: p.ReceiptKey, Turn: p.Turn, WithStatuses: true,
 	}
 	isKeptBySender := p.Forbidden || p.Deferred > 0
 	for piece := range pieces {

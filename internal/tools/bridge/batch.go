@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"sync/atomic"
 
-	"shoal/internal/contract/scan"
 	"shoal/internal/server/ingest"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/values/topology"
@@ -44,8 +43,9 @@ type Delivery struct {
 	isKeptWhole bool
 	// doubtful, unless it is 0, is the time of its lines that may repeat another message's.
 	Doubtful int64
-	// Unsure, unless it is zero, has the times of its lines that an earlier reader may have saved at later ones.
-	Unsure scan.Window
+	// Untimed, unless it is 0, is the time of its lines to which another reader would give another.
+	Untimed  int64
+	Receipts Receipts
 	// Withdrawn, unless it is nil, is set once the message has passed to another reader.
 	Withdrawn *atomic.Bool
 }

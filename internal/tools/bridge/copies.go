@@ -3,13 +3,10 @@ package bridge
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/contract/scan"
 	"shoal/internal/values/topology"
 )
 
@@ -84,21 +81,24 @@ func (p *Poster) mayBeSavedSince(ctx context.Context) topology.Stamp {
 	return p.heldSince
 }
 
-// unsureTimes spells those of some deliveries for a node, which takes 100 windows. Any further ones are joined to their neighbours.
-func unsureTimes(deliveries []Delivery) string {
-	const mostWindows = 100
-	var windows []scan.Window
+// ReceiptKey is that of a Message's Receipt.
+const ReceiptKey = "kafka_record"
+
+// Receipts is what the cluster may make of those of a delivery. The highest of a post holds for all of it.
+type Receipts uint8
+
+const (
+	// ReceiptsSought says that an earlier reader may have saved its lines at other times.
+	ReceiptsSought Receipts = iota + 1
+	// ReceiptsAlike says that one message has readings so close in time that its receipt would take one for another.
+	ReceiptsAlike
+)
+
+// seeksReceipts reports whether the cluster is to look for those of some deliveries.
+func seeksReceipts(deliveries []Delivery) bool {
+	var highest Receipts
 	for _, d := range deliveries {
-		if d.Unsure != (scan.Window{}) {
-			windows = append(windows, d.Unsure)
-		}
+		highest = max(highest, d.Receipts)
 	}
-	slices.SortFunc(windows, func(a, b scan.Window) int { return cmp.Compare(a.From, b.From) })
-	windows = slices.Compact(windows)
-	var spelled []string
-	for some := range slices.Chunk(windows, len(windows)/mostWindows+1) {
-		last := slices.MaxFunc(some, func(a, b scan.Window) int { return cmp.Compare(a.To, b.To) })
-		spelled = append(spelled, fmt.Sprintf("%d-%d", some[0].From, last.To))
-	}
-	return strings.Join(spelled, ",")
+	return highest == ReceiptsSought
 }

@@ -7,12 +7,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"shoal/internal/contract/scan"
 	"shoal/internal/values/topology"
 )
 
@@ -82,16 +80,5 @@ func TestLinesThatAreSentAgainSaySinceWhenTheyAreHeld(t *testing.T) {
 	}
 	if want := []string{"", "100", "100", "", "1", "100"}; !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
-	}
-}
-
-func TestAnyNumberOfUnsureTimesFitsAPost(t *testing.T) {
-	var deliveries []Delivery
-	for count := range int64(350) {
-		windows := strings.Split(unsureTimes(deliveries), ",")
-		if len(windows) > 100 || count > 0 && (!strings.HasPrefix(windows[0], "10-") || !strings.HasSuffix(windows[len(windows)-1], fmt.Sprint("-", 10*count+5))) {
-			t.Fatalf("%d windows give %q", count, windows)
-		}
-		deliveries = append([]Delivery{{}, {Unsure: scan.Window{From: 10 * (count + 1), To: 10*(count+1) + 5}}}, deliveries...)
 	}
 }

@@ -79,6 +79,8 @@ type Poster struct {
 	// RoundTrip, if it is set, returns once the broker has answered on the connection that brought the messages. Any goroutine may call it.
 	RoundTrip func() error
 	tenure    tenure
+	// Disown, if it is set, precedes each try. It makes those lines doubtful that another reader has got since, and reports whether it has.
+	Disown func([]Delivery) bool
 	// heldSince is the stamp since which the lines that wait may have been saved, or 0 before their first try.
 	heldSince topology.Stamp
 	// sending has the deliveries that are being saved, and openUntil is when the deadline passes of a try that has no answer.
@@ -247,7 +249,12 @@ func (p *Poster) try(ctx context.Context, method, path string, body []byte, time
 		p.closeFence()
 		return nil, err
 	}
-	r, err := p.send(ctx, method, path, body, timeout, dates{deadline, p.mayBeSavedSince(ctx), unsureTimes(p.sending)})
+	heldSince := p.mayBeSavedSince(ctx)
+	if p.Disown != nil && p.Disown(p.sending) {
+		p.closeFence()
+		return nil, errWithdrawn
+	}
+	r, err := p.send(ctx, method, path, body, timeout, dates{deadline, heldSince, seeksReceipts(p.sending)})
 	// A proxy may give up on a node that still has the post.
 	if failure, _ := errors.AsType[*net.OpError](err); failure != nil && failure.Op == "dial" || err == nil && (r.status < http.StatusInternalServerError || r.Code != "") {
 		p.closeFence()
@@ -260,10 +267,10 @@ func (p *Poster) closeFence() {
 	p.openUntil.Store(nil)
 }
 
-// dates are what a post says of its age, and of the times that must not be stored late. Each may be zero.
+// dates are what a post says of its age, and whether its lines may be stored at other times. Each may be zero.
 type dates struct {
 	deadline, heldSince topology.Stamp
-	notLate             string
+	seeksReceipts       bool
 }
 
 func (p *Poster) send(ctx context.Context, method, path string, body []byte, timeout time.Duration, dated dates) (*reply, error) {
@@ -285,8 +292,8 @@ func (p *Poster) send(ctx context.Context, method, path string, body []byte, tim
 	if dated.heldSince != 0 {
 		request.Header.Set("X-Shoal-Held-Since", fmt.Sprint(dated.heldSince))
 	}
-	if dated.notLate != "" {
-		request.Header.Set("X-Shoal-Not-Late", dated.notLate)
+	if dated.seeksReceipts {
+		request.Header.Set("X-Shoal-Receipt", ReceiptKey)
 	}
 	sentAt := time.Now()
 	p.stamp, p.stampedAt = 0, time.Time{}

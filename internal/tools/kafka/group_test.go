@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"shoal/internal/tests/tier"
 	"shoal/internal/tools/bridge"
 )
 
@@ -180,4 +181,53 @@ func TestAMemberPostsNothingUnlessTheBrokerStillCountsIt(t *testing.T) {
 	if err := outsider.confirm(t.Context()); err == nil {
 		t.Error("a client that is no member was confirmed")
 	}
+}
+
+func TestAMemberStopsWhileTheBrokerHoldsItsJoin(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	var isJoining atomic.Bool
+	r.brokers.ControlKey(kmsg.JoinGroup.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+		isJoining.Store(true)
+		r.brokers.SleepControl(func() { <-t.Context().Done() })
+		return nil, nil, false
+	})
+	stop := r.start()
+	r.await(isJoining.Load)
+	// The client by itself gives the broker over a minute.
+	began := time.Now()
+	if _, err := stop(); err != nil || time.Since(began) > 4*bridge.StopWithin {
+		t.Errorf("it took %s: %v", time.Since(began), err)
+	}
+}
+
+// This is a known issue, so the test is expected to fail.
+func TestSeveralMembersKeepTheOrderOfABacklogWhoseKeysHaveMoved(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	r := newRig(t, 1, 2)
+	r.config.Patience = time.Hour
+	direct := r.config
+	g := r.gate()
+	// Each device goes on in the other's partition.
+	var records []*kgo.Record
+	for i := range 4 {
+		each := placed(int32(i%2), i/2, fmt.Sprintf(`{"ts": %d, "a": 1}`, sent.Unix()+int64(i/2)))
+		each.Key = fmt.Append(nil, "p/l/d", (i+i/2)%2)
+		records = append(records, each)
+	}
+	r.sendPlaced(records...)
+	// The first member is slow until the second has saved something.
+	g.isShut.Store(true)
+	r.start()
+	r.await(func() bool { return g.refused.Load() > 0 })
+	r.config = direct
+	r.start()
+	r.await(func() bool { return r.committed() > 0 })
+	g.isShut.Store(false)
+	if r.awaitCommitted(4); r.rows("SELECT reason FROM rejected_readings") == "late" {
+		t.Skip("expected to fail: a device's first reading is late")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

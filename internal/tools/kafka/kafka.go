@@ -47,6 +47,8 @@ type consumer struct {
 	// client and offsets last for one membership of the group.
 	client  *kgo.Client
 	offsets *offsets
+	// cutOff ends the client's requests. Closing it would wait for a join, which a broker may hold for a minute.
+	cutOff context.CancelFunc
 }
 
 // errMadeAgain ends a membership, since a client never reads a new topic under an old one's name.
@@ -108,8 +110,10 @@ func (c *consumer) prepare(ctx context.Context) (err error) {
 func (c *consumer) join() (err error) {
 	c.Log.Info("joining", "group", c.Group)
 	c.offsets = newOffsets(c.Log, c.poster, c.Digest(append([]string{c.RecordKey}, c.Topics...)...))
+	var requests context.Context
+	requests, c.cutOff = context.WithCancel(context.Background())
 	c.client, err = kgo.NewClient(slices.Concat(c.login, c.fetching(), c.sources.subscription(), c.offsets.options(), []kgo.Opt{
-		kgo.ConsumerGroup(c.Group), kgo.SessionTimeout(sessionTimeout), kgo.MetadataMaxAge(findTopicsEvery),
+		kgo.ConsumerGroup(c.Group), kgo.SessionTimeout(sessionTimeout), kgo.MetadataMaxAge(findTopicsEvery), kgo.WithContext(requests),
 	})...)
 	member := membership{client: c.client, group: c.Group}
 	c.poster.Confirm = func(ctx context.Context, now topology.Stamp, sending []bridge.Delivery) error {
@@ -144,6 +148,7 @@ const (
 func (c *consumer) consume(ctx context.Context) error {
 	saving, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer giveUp()
+	context.AfterFunc(saving, c.cutOff)
 	tasks, running := errgroup.WithContext(ctx)
 	defer context.AfterFunc(running, func() { time.AfterFunc(bridge.StopWithin, giveUp) })()
 	parcels := make(chan *parcel, 1)

@@ -99,7 +99,7 @@ func (l *lane) decode(a *arrival) {
 	if m.Source, err = l.sources.of(a.Record); err == nil {
 		from := len(l.out.Lines)
 		if l.decoder.Decode(&m, &l.out); !m.Unstamped && bytes.Contains(l.out.Lines[from:], l.receipt) {
-			l.untimed.add(&l.out, bridge.Span{From: from, To: len(l.out.Lines)}, &m)
+			a.receipts = l.untimed.add(&l.out, bridge.Span{From: from, To: len(l.out.Lines)}, &m)
 		}
 	} else if len(m.Payload) > 0 {
 		l.out.Refuse(m.Topic, m.Payload, err)
@@ -114,11 +114,9 @@ func (l *lane) decode(a *arrival) {
 	}
 }
 
-const receiptKey = "kafka_record"
-
 // appendReceipt spells a bridge.Message's Receipt. A topic's name has nothing to escape.
 func appendReceipt(dst []byte, record *kgo.Record) []byte {
-	return append(appendPlace(append(dst, receiptKey+`="`...), record), '"')
+	return append(appendPlace(append(dst, bridge.ReceiptKey+`="`...), record), '"')
 }
 
 func appendPlace(dst []byte, record *kgo.Record) []byte {

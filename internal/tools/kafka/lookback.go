@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"shoal/internal/contract/scan"
 	"shoal/internal/sql/claims"
 )
 
@@ -51,11 +49,6 @@ func (r *reader) lookBack(ctx context.Context, decoded []arrival) error {
 		if stop(); isSilent {
 			return fmt.Errorf("%w: %w", errLookBack, fetches.Err())
 		}
-		fetches.EachPartition(func(fetched kgo.FetchTopicPartition) {
-			if p := due[partitionID{fetched.Topic, fetched.Partition}]; p != nil {
-				p.noteDeleted(p.unread.from, &fetched.FetchPartition)
-			}
-		})
 		for record := range fetches.RecordsAll() {
 			if p := due[partitionID{record.Topic, record.Partition}]; p != nil && !r.learn(p, record) {
 				delete(due, p.partitionID)
@@ -67,31 +60,6 @@ func (r *reader) lookBack(ctx context.Context, decoded []arrival) error {
 		}
 	}
 	return nil
-}
-
-// noteDeleted takes the records that were fetched from some offset on. If the broker has deleted the first, those may have moved the next ones on
-// when they were last read. A time only falls with what a reader knows, so such a reading is late now, and no table must store it again.
-func (p *partition) noteDeleted(wanted int64, fetched *kgo.FetchPartition) {
-	// In microseconds, this is how far all the records within reach could move one.
-	const margin = reach
-	if len(fetched.Records) > 0 && min(fetched.LogStartOffset, fetched.Records[0].Offset) > max(wanted, 0) {
-		if first := timeOf(fetched.Records[0]) / int64(time.Microsecond); first != 0 {
-			p.unsure = scan.Window{From: first - margin, To: first + margin}
-		}
-	}
-}
-
-// markUnsure adds the times to those of a parcel's deliveries whose partitions have readings at them.
-func markUnsure(next *parcel, decoded []arrival) {
-	unsure := map[*atomic.Bool]scan.Window{}
-	for i := range decoded {
-		if a := &decoded[i]; len(a.sensors) > 0 && a.Timestamp.UnixMicro() <= a.partition.unsure.To {
-			unsure[&a.partition.withdrawn] = a.partition.unsure
-		}
-	}
-	for i := 0; i < len(next.Deliveries) && len(unsure) > 0; i++ {
-		next.Deliveries[i].Unsure = unsure[next.Deliveries[i].Withdrawn]
-	}
 }
 
 // prepareRear makes the lane that decodes such records. It reads the cluster's claims, and adds none.

@@ -18,7 +18,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"shoal/internal/contract/scan"
 	"shoal/internal/tools/bridge"
 	"shoal/internal/values/topology"
 )
@@ -45,9 +44,9 @@ type partition struct {
 	// places and unread belong to the reader too.
 	places places
 	unread unread
-	// unsure belongs to the reader as well. It has the times that may depend on records which the broker has deleted.
-	unsure    scan.Window
-	inherited inheritance
+	// backlogEnd belongs to the reader as well. It is where the partition ended at its first fetch. Another reader may have saved what is before that.
+	backlogEnd int64
+	inherited  inheritance
 	// proof is that of the commit at which it resumed.
 	proof string
 	// saved and committed are under the lock of offsets.

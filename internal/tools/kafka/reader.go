@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,8 +35,9 @@ type arrival struct {
 	// due is the highest timestamp of its partition up to it, in milliseconds, and end counts that partition's bytes.
 	due int64
 	end int
-	// untimed is set once it is decoded.
+	// untimed and receipts are set once it is decoded.
 	untimed
+	receipts bridge.Receipts
 }
 
 // reader turns what has been fetched into parcels.
@@ -100,7 +102,7 @@ func (r *reader) poll(ctx context.Context, polled []arrival) (_ []arrival, refus
 		r.hasWorked = true
 		p := r.offsets.partition(fetched.Topic, fetched.Partition, fetched.Records[0].Offset)
 		p.inherited.until = min(p.inherited.until, fetched.HighWatermark)
-		p.noteDeleted(p.next, &fetched.FetchPartition)
+		p.backlogEnd = cmp.Or(p.backlogEnd, fetched.HighWatermark)
 		r.noteGap(p, min(fetched.LogStartOffset, fetched.Records[0].Offset))
 		r.noteReturn(p, fetched.Records[0].Offset)
 		p.next = fetched.Records[len(fetched.Records)-1].Offset + 1
@@ -187,8 +189,22 @@ func (r *reader) decodeSome(ctx context.Context, polled []arrival) (next *parcel
 		next.Add(&l.out)
 		l.records = l.records[:0]
 	}
-	markUnsure(next, polled[:count])
+	markReceipts(next, polled[:count])
 	return next, polled[count:], nil
+}
+
+// markReceipts has the cluster look for a parcel's receipts if another reader may have saved some of its records.
+// That one may have given them other times: it may have known records that are gone, or have had another rule.
+func markReceipts(next *parcel, decoded []arrival) {
+	var highest bridge.Receipts
+	for i := range decoded {
+		if a := &decoded[i]; a.receipts == bridge.ReceiptsAlike || a.Offset < a.partition.backlogEnd {
+			highest = max(highest, a.receipts)
+		}
+	}
+	for i := range next.Deliveries {
+		next.Deliveries[i].Receipts = highest
+	}
 }
 
 // place settles the times of some decoded records, and returns how far they reach.

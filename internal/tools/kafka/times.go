@@ -3,17 +3,19 @@ package kafka
 import (
 	"bytes"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/tools/bridge"
 )
 
 // A reading with no time gets its record's millisecond, and the last three digits of its offset for the microsecond.
 // Where that is not after the reading before it, as when the digits start again in a burst, it is moved on to the microsecond after that one.
-// This depends only on the partition's records, so a replay gives the same. A change to this rule would make a replay double them.
+// This depends only on the partition's records, so a replay gives the same. Where it cannot, as when some are gone, the cluster knows the reading by its receipt.
 
 const (
 	microsPerMilli = 1000
@@ -42,20 +44,32 @@ type untimed struct {
 	sensors []uint64
 }
 
-// add takes those of some lines that have a record's time and its receipt.
-func (u *untimed) add(out *bridge.Batch, lines bridge.Span, m *bridge.Message) {
+// add takes those of a record's lines that have its time and its receipt. It returns what that receipt is good for in a backlog.
+func (u *untimed) add(out *bridge.Batch, lines bridge.Span, m *bridge.Message) bridge.Receipts {
+	times := make([]int64, 0, 8)
 	for _, entry := range out.EntriesOf(lines) {
-		line := out.Text(entry)
-		if out.TimeOf(entry) != m.Arrived || out.IsSetAside(entry) || !bytes.Contains(line, m.Receipt) {
+		line, at := out.Text(entry), out.TimeOf(entry)
+		if out.IsSetAside(entry) || !bytes.Contains(line, m.Receipt) {
+			continue
+		}
+		if times = append(times, at); at != m.Arrived {
 			continue
 		}
 		u.entries = append(u.entries, entry)
 		for field, sensor := range lineproto.SensorHashes(line) {
-			if !bytes.HasSuffix(field, []byte(receiptKey)) {
+			if !bytes.HasSuffix(field, []byte(bridge.ReceiptKey)) {
 				u.sensors = append(u.sensors, sensor)
 			}
 		}
 	}
+	// SenML's times can be relative to the record's. Either of two may since have been moved by the reach.
+	slices.Sort(times)
+	for i := 1; i < len(times); i++ {
+		if gap := time.Duration(times[i] - times[i-1]); gap > 0 && gap <= 2*backend.ReceiptReach {
+			return bridge.ReceiptsAlike
+		}
+	}
+	return bridge.ReceiptsSought
 }
 
 // places has what a partition's later times depend on. It belongs to the reader.

@@ -307,11 +307,9 @@ func TestARewindPastRecordsThatAreGoneDoublesNoReadingOfABurst(t *testing.T) {
 			}
 			r.sendPlaced(append(records, placed(0, 50, `{"parts": 1}`), placed(0, 60, `{"parts": 1}`))...)
 			readAll := func() {
-				stop := r.start()
-				r.awaitCommitted(1004)
-				_, err := stop()
-				r.must(err)
+				r.readAll(1004)
 				r.expect("SELECT sum(value)::text FROM readings WHERE sensor = 'parts'", "5")
+				r.expect(rejected, "0")
 			}
 			readAll()
 			r.must(r.brokers.DeleteRecords(topic, 0, 1000))
@@ -319,33 +317,6 @@ func TestARewindPastRecordsThatAreGoneDoublesNoReadingOfABurst(t *testing.T) {
 			readAll()
 		})
 	}
-}
-
-// This is a known issue, so the test is expected to fail. Only the record that is gone could say where the other went.
-func TestARewindInACompactedBurstDoublesNoReading(t *testing.T) {
-	gone, left := placed(0, 0, ""), placed(0, 0, "")
-	gone.Offset, left.Offset = 999, 1000
-	var whole, compacted places
-	whole.put(gone, []uint64{1})
-	first, _ := whole.put(left, []uint64{1})
-	if again, _ := compacted.put(left, []uint64{1}); again != first {
-		t.Skip("expected to fail: the reading gets another time")
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
-}
-
-func TestALateReadingIsStoredUnlessItIsNearRecordsThatAreGone(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1, 1)
-	r.storeLate()
-	r.sendPlaced(placed(0, 0, `{"gone": 1}`), placed(0, 0, `{"a": 1, "new": 1}`), placed(0, 50, `{"a": 2}`))
-	r.must(r.brokers.DeleteRecords(topic, 0, 1))
-	_, err := r.conn.Exec(t.Context(), "INSERT INTO readings VALUES ('p', 'l', 'd', 'a', '2024-03-13 10:00:01Z', 3)")
-	r.must(err)
-	r.start()
-	r.awaitCommitted(3)
-	r.expect(everything, "p/l/d a 50002 2", "p/l/d a 1000000 3", "p/l/d new 1 1")
-	r.expect("SELECT concat_ws(' ', sensor, value, reason) FROM rejected_readings", "a 1 late")
 }
 
 func TestABurstKeepsItsOrderHoweverItsSensorIsSpelled(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,6 +62,10 @@ type connection struct {
 	acknowledged atomic.Int64
 	lost         chan error
 	ended        chan struct{}
+	// explained is closed once it has been lost for some cause. isTakenOver says that another subscriber has its session.
+	explained   chan struct{}
+	explaining  sync.Once
+	isTakenOver atomic.Bool
 }
 
 func (s *subscriber) dial(ctx context.Context) (net.Conn, error) {
@@ -105,7 +110,8 @@ func (s *subscriber) connectBy(ctx context.Context, p protocol) (*connection, er
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{protocol: p, queue: newQueue(&s.intake), lost: make(chan error, 2), ended: make(chan struct{}), unusedFilter: unusedFilter(s.topics.subscribed[0])}
+	c := &connection{protocol: p, queue: newQueue(&s.intake), lost: make(chan error, 2), ended: make(chan struct{}), explained: make(chan struct{}),
+		unusedFilter: unusedFilter(s.topics.subscribed[0])}
 	_, isOld := p.(*version3)
 	c.socket = newSocket(conn, c.queue)
 	c.outdated = s.session.outdatedFilters(s.topics)
@@ -146,6 +152,7 @@ func (s *subscriber) connectBy(ctx context.Context, p protocol) (*connection, er
 }
 
 func (c *connection) lose(cause error) {
+	c.explaining.Do(func() { close(c.explained) })
 	select {
 	case c.lost <- cause:
 	default:

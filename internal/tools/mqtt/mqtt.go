@@ -221,7 +221,7 @@ func (s *subscriber) serve(ctx context.Context, c *connection) (err error) {
 		s.session.write(c.queue.noteSaved(nil, true))
 		s.session.write(c.queue.memoryFiles(true))
 	}()
-	s.poster.RoundTrip = c.roundTrip
+	s.poster.RoundTrip, s.poster.Disown = c.roundTripOrCause, c.disown
 	saveNext := func() (bool, error) { return s.saveNext(saving, c, ctx.Err() != nil) }
 	// A session that goes on sends its messages at once, and the reply only after them. So they are saved meanwhile.
 	go func() {

@@ -113,6 +113,11 @@ func (q *queue) add(m *message) bool {
 	if m.isResent {
 		d.HeldSince = bridge.AnyStamp
 	}
+	if d.IsOwed && d.From < d.To && !decoded.isTimed {
+		if d.Untimed = m.arrived; m.countsFromArrival {
+			d.Untimed = bridge.AnyTime
+		}
+	}
 	// Retained values with no time are refused whatever the flags, and there may be more of them than the window has room for.
 	d.IsKept = d.IsOwed && !m.lacksOnlyTime
 	if mayBeSaved || m.countsFromArrival && novelty != isNew {

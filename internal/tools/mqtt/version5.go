@@ -47,8 +47,11 @@ func (v *version5) greet(ctx context.Context, c *connection, config *Config) (ha
 			c.receive(&message{topic: got.Packet.Topic, payload: got.Packet.Payload, retained: got.Packet.Retain, packetID: got.Packet.PacketID, isResent: got.Packet.Duplicate()})
 			return true, nil
 		}},
-		OnClientError:      c.breakOff,
-		OnServerDisconnect: func(d *paho.Disconnect) { c.lose(fmt.Errorf("the broker closed it: %s", d.Packet().Reason())) },
+		OnClientError: c.breakOff,
+		OnServerDisconnect: func(d *paho.Disconnect) {
+			c.isTakenOver.Store(d.ReasonCode == packets.DisconnectSessionTakenOver)
+			c.lose(fmt.Errorf("the broker closed it: %s", d.Packet().Reason()))
+		},
 	})
 	user := config.Broker.User
 	password, hasPassword := user.Password()

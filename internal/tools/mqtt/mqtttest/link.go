@@ -4,6 +4,9 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
+
+	"github.com/eclipse/paho.golang/packets"
 )
 
 // Link is a way to the broker that can fail.
@@ -13,6 +16,8 @@ type Link struct {
 	mu      sync.Mutex
 	open    []net.Conn
 	isMuted bool
+	// SaysTakenOver has it tell a client of MQTT 5 that this is why the broker has hung up. Mosquitto does so itself only in its later releases.
+	SaysTakenOver atomic.Bool
 }
 
 // Link returns one that lasts until the test ends, to the broker or to a front of it.
@@ -32,7 +37,9 @@ func (b *Broker) Link(to string) *Link {
 			_, _ = io.Copy(mutable{l, broker}, client)
 			_ = broker.(*net.TCPConn).CloseWrite()
 		}()
-		_, _ = io.Copy(client, broker)
+		if _, _ = io.Copy(client, broker); l.SaysTakenOver.Load() {
+			_, _ = client.Write([]byte{packets.DISCONNECT << 4, 1, packets.DisconnectSessionTakenOver})
+		}
 	})
 	return l
 }
