@@ -160,6 +160,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A replay from Kafka got other times](a-replay-from-kafka-got-other-times.md): N1046, N1050
 - [Two holders of a session each saved a message with no timestamp](two-holders-saved-one-untimed-message.md)
 - [A Kafka member waited for its join, and members do not wait for each other](a-kafka-member-waited-for-its-join.md): K845
+- [An import split a device whose name was pasted](an-import-split-a-pasted-name.md)
 - [A restore finalized in silence, or twice](a-restore-finalized-in-silence.md): N1049
 - [Small statements waited among large ones](small-statements-waited-among-large-ones.md): N1020, N1021, N1022
 - [Stalled disks stop the readers of a pending commit](stalled-disks-stop-the-readers-of-a-pending-commit.md): N1003, open

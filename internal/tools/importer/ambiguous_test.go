@@ -67,3 +67,21 @@ func TestBothHoursAreNotForcedOnRisingTimes(t *testing.T) {
 		reading{timed(day+"00:30", day+"02:00", day+"02:30", day+"04:00"), "v 22:30=1; v 00:00=1; v 01:30=1; v 03:00=1", both},
 	)
 }
+
+func TestNamesThatOnlyLookAlikeAreNotSavedAsTwo(t *testing.T) {
+	two := func(first, second string) string {
+		return "time,sensor,value\n2024-04-13 10:00," + first + ",1\n2024-04-13 10:01," + second + ",2\n"
+	}
+	expect(t, "",
+		reading{two("Öl ein", "Öl\u00a0ein"), `!"\u00d6l ein" and "\u00d6l\u00a0ein" look alike`, nil},
+		reading{two("O\u0308l", "Öl"), "!look alike", nil},
+		reading{two("flow\u200b", "flow"), "!look alike", nil},
+		reading{"time,a b,a\u00a0b\n2024-04-13 10:00,1,2\n", "!look alike", nil},
+		reading{two("a\u00a0b", "a\u00a0b"), "a\u00a0b=1; a\u00a0b=2", nil},
+		reading{two("Ol", "Öl"), "Ol=1; Öl=2", nil},
+	)
+}
+
+func TestATimeThatLacksAPieceSaysSo(t *testing.T) {
+	expect(t, "", reading{"date,time,v\n2024-04-03,,1\n2024-04-03,10:00,1\n", "!marks a column of it that is empty", nil})
+}

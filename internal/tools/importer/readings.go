@@ -39,6 +39,9 @@ type readingsDecoder struct {
 	codesOf map[client.Sensor]backend.Classic
 	// isText holds what the block has said of each sensor so far.
 	isText map[client.Sensor]bool
+	// spelled holds the names of the block so far, as they are written. lastSpelled is among them.
+	spelled     map[spelling]bool
+	lastSpelled client.Sensor
 }
 
 type cellKey struct {
@@ -68,6 +71,7 @@ func (im *Importer) loadReadings(ctx context.Context, s *sheet, text io.Reader) 
 	err = im.loadBlocks(ctx, text, s.wholeRows, mostBlocks, func(b *block) {
 		own := d
 		own.judged, own.codesOf, own.isText = map[statusCell]judgement{}, map[client.Sensor]backend.Classic{}, map[client.Sensor]bool{}
+		own.spelled = map[spelling]bool{}
 		s.readRows(b, func(r *row) error { return own.takeRow(b, r) })
 	})
 	return cmp.Or(err, s.checkTitles(d.isReading), d.checkStatusesAreKnown())
@@ -213,6 +217,10 @@ func (d *readingsDecoder) takeCell(b *block, r *row, column int, to *reading) er
 	}
 	to.hasStatus = status != ""
 	if err = cmp.Or(err, valueErr); err == nil && present {
+		// What COPY or a program has written comes back as it was.
+		if misspelled := d.agreeOnSpellings(to.sensor); misspelled != nil && !d.isExported(r) {
+			return misspelled
+		}
 		err = cmp.Or(d.agreeOnKind(to), d.add(b, to))
 	}
 	if classic != backend.NotClassic && err == nil && present {
@@ -275,8 +283,13 @@ func (d *readingsDecoder) readValue(b *block, r *row, column int, to *reading) (
 
 func (d *readingsDecoder) add(b *block, to *reading) error {
 	for _, text := range [...]string{to.sensor[0], to.sensor[1], to.sensor[2], to.sensor[3], to.Text} {
-		if len(text) > backend.MaxTextBytes || !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0 {
-			return fmt.Errorf("%.100q holds a NUL byte, is longer than %d bytes, or is not UTF-8 and needs the file's --encoding", text, backend.MaxTextBytes)
+		switch {
+		case len(text) > backend.MaxTextBytes:
+			return fmt.Errorf("%.100q is longer than %d bytes", text, backend.MaxTextBytes)
+		case strings.IndexByte(text, 0) >= 0:
+			return fmt.Errorf("%.100q holds a NUL byte", text)
+		case !utf8.ValidString(text):
+			return fmt.Errorf("%.100q is not UTF-8; give the file's --encoding", text)
 		}
 	}
 	if err := keys.CheckNames(to.sensor[:]...); err != nil {

@@ -235,6 +235,9 @@ func (l *layout) findClock(named []int) error {
 	return nil
 }
 
+// unfitPiece spoils a time that lacks a piece.
+const unfitPiece = "??"
+
 // timeText joins the pieces of a row's time. A time of day may follow a date of its own: the same, or a program's day zero.
 func (l *layout) timeText(r *row) string {
 	text := r.cell(l.when[0].column)
@@ -248,7 +251,7 @@ func (l *layout) timeText(r *row) string {
 		}
 		// A piece that is missing, or too long for a fraction, must not leave a time that can be read.
 		if cell == "" || piece.format[0] == '.' && len(cell) > int(piece.format[3]-'0') {
-			cell += "??"
+			cell += unfitPiece
 		}
 		text += fmt.Sprintf(piece.format, cell)
 	}

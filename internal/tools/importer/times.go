@@ -196,7 +196,12 @@ type timeReader struct {
 	lastZone                         *types.Zone
 }
 
-func errNoTime(text string) error { return fmt.Errorf("%q is not a time", text) }
+func errNoTime(text string) error {
+	if strings.Contains(text, unfitPiece) {
+		return fmt.Errorf("%q is not a time, where %s marks a column of it that is empty or has too many digits", text, unfitPiece)
+	}
+	return fmt.Errorf("%q is not a time", text)
+}
 
 // learn finds what the sample's numbers are, and the orders under which most of its dates can be read.
 func (r *timeReader) learn(sample []string) error {
