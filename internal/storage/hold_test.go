@@ -130,6 +130,7 @@ func TestAReclaimedDeletionHoldsOnlyTheWritesFromBeforeIt(t *testing.T) {
 // Writes and backfills are applied late and again and again, between deletions. Each has a value of its own. One
 // replica forgets its history at once, and so joins tombstones that the other keeps apart.
 func TestDelayedAndRepeatedWritesUndoNoDeletion(t *testing.T) {
+	t.Parallel()
 	// Tombstones are joined only once they are older than DeletionMemory.
 	for _, step := range []topology.Stamp{1, command.DeletionMemory / 10} {
 		delayAndRepeatWrites(t, step)

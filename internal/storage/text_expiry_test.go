@@ -206,6 +206,7 @@ func (h *textHistory) verify() {
 }
 
 func TestRandomTextsOutlastCorrectionsAndExpiry(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		h := textHistory{
 			T: t, random: rand.New(rand.NewPCG(seed, 0)), r: newWhole(t, vfs.NewCrashableMem()),
@@ -219,6 +220,7 @@ func TestRandomTextsOutlastCorrectionsAndExpiry(t *testing.T) {
 }
 
 func TestRandomTextsOutlastTheirSensorsLeavingMemory(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		r := newSealedRange(t)
 		h := textHistory{T: t, random: rand.New(rand.NewPCG(seed, 0)), r: r.Range, model: map[sensorID][]textPoint{}, now: epoch, cutoff: epoch - 1, stamp: 1}

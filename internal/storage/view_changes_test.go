@@ -198,6 +198,7 @@ func (w *logWorld) compareOldest() {
 }
 
 func TestTheLogHasEachCommittedChangeWhateverHappensToItsRange(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(tier.Seeds(20)) {
 		w := &logWorld{
 			Rand: rand.New(rand.NewPCG(seed, 0)), t: t, disk: vfs.NewCrashableMem(), stamp: 1,

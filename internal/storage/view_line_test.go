@@ -111,6 +111,7 @@ type keptClasses struct{ scan.LineClasses }
 func (keptClasses) Prefetch() {}
 
 func TestALineStaysExactThroughFoldsBacklogsAndOldStamps(t *testing.T) {
+	t.Parallel()
 	l := &unevenLine{Range: newWhole(t, vfs.NewMem()), random: rand.New(rand.NewPCG(1, 2)), now: epoch, next: slices.Repeat([]int64{epoch}, 300)}
 	r, mostBytes := l.random, int64(0)
 	l.report(1500*second, func(device int) bool { return device >= 290 })
@@ -152,6 +153,7 @@ func TestALineStaysExactThroughFoldsBacklogsAndOldStamps(t *testing.T) {
 }
 
 func TestSlidingWindowsOfALongLineStayExactWhileItsClassesChange(t *testing.T) {
+	t.Parallel()
 	const devices = 2300
 	l := &unevenLine{Range: newWhole(t, vfs.NewMem()), random: rand.New(rand.NewPCG(3, 4)), now: epoch, next: slices.Repeat([]int64{epoch}, devices)}
 	r := l.random
