@@ -22,6 +22,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 ## Memory, disks and history
 
 - [Each kind of statement at its limit](each-kind-of-statement-at-its-limit.md)
+- [A full disk was not known at a node's start](a-full-disk-was-not-known-at-a-start.md)
 - [A query of a silent bucket was refused late](a-silent-bucket-was-refused-late.md): N1002
 
 ## Requests, locks and feeds

@@ -14,6 +14,15 @@ ten million numbers, or 4,000 texts of 32 KB. The machine was shared, so the tim
 | A lone `DELETE` of 4,000 long rejected texts ended after 45 s with "other transactions kept changing the same rows" | It had outlasted its 30 s | It gets `53000`, which says so | `TestACommitThatOutlastsItsLifetimeBlamesNoRival` |
 | "This needs over 11 MiB, which is all that one request can have" | The message had the size of the last reservation only | It names the limit | None |
 
+**What held.** Exports, feeds, cursors, each `ALTER`, backfills, backups, restores, splits, merges, the repair of an emptied node and freezing kept to the budget, as did 30 sessions at once of 16 queries over long rows and texts.
+Three disks of 700 MB were filled with numbers, and again with texts, beside a feed, a roll-up and a refreshed view. They could be read after each kind of work and after a restart of all nodes, and gave room back under a short retention.
+
+**The unreadable message.** Keeping 87 MB of rejected texts allocates 3.8 GB, as was reported of 65 MiB. That is garbage: the node stayed at 444 of 512 MiB through three such messages, at 4 to 7 s of CPU each.
+A rejected text is in its row's key too, and no one of the 20 places that copy it has over 13%. No decoding between nodes is among them, and nothing was changed.
+
+**The test that stays.** `internal/tests/limits` has the list of kinds, and runs it on nodes of 256 MiB over four shapes of table, and on a full disk. It fails if the code gains a statement, a clause of `ALTER TABLE` or a job that the list lacks.
+It starts the jobs that wait for 30 s or more, but does not wait for them to end. A node fails it at one and a half times its budget, since the collector's limit is soft.
+
 **Wrong guess.** Ten times the usual size seemed the hard case. But such a statement is refused early. The one that passes a node's memory is the largest that is
 still taken, which the runs found by shrinking a statement until it was.
 

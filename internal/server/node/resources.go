@@ -26,16 +26,20 @@ const (
 	logReserveBytes, sharedReserveBytes = 64 << 20, 2 << 30
 )
 
-// tendReserve keeps back room for the log and the clock, and for a checkpoint or a compaction.
-func (n *Node) tendReserve(ctx context.Context) {
-	for running := true; running; running = wait.Tick(ctx, reserveInterval) {
-		data, nodes := n.store.DiskBytes(), int64(max(len(n.meta.View().Nodes), 1))
-		owed := n.owedBytes()
-		if n.store.Cramped() {
-			owed = math.MaxInt64
-		}
-		n.config.reserve.Tend(min(min(max(sharedReserveBytes/nodes, 4*data), logReserveBytes)+data/16, reserve.MostBytes), owed)
+func (n *Node) keepReserve(ctx context.Context) {
+	for wait.Tick(ctx, reserveInterval) {
+		n.tendReserve()
 	}
+}
+
+// tendReserve keeps back room for the log and the clock, and for a checkpoint or a compaction. Until it has run, no disk counts as full.
+func (n *Node) tendReserve() {
+	data, nodes := n.store.DiskBytes(), int64(max(len(n.meta.View().Nodes), 1))
+	owed := n.owedBytes()
+	if n.store.Cramped() {
+		owed = math.MaxInt64
+	}
+	n.config.reserve.Tend(min(min(max(sharedReserveBytes/nodes, 4*data), logReserveBytes)+data/16, reserve.MostBytes), owed)
 }
 
 // owedBytes is the room that the next saves may take. One writes all of a range's recent readings before it

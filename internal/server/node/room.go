@@ -39,6 +39,12 @@ func (n *Node) newRoom() *room {
 
 func (r *room) of(id topology.NodeID) serve.Shortage {
 	lacks := (*r.gossiped.Load())[id]
+	if !lacks.Down && lacks.Lendable == 0 {
+		// Gossip has said nothing of this voter's replicas, as just after a start. Its disk is taken to be like this node's, which has the same data.
+		own := r.node.ownShortage()
+		lacks.Disk, lacks.Reserve = lacks.Disk || own.Disk, lacks.Reserve || own.Reserve
+		lacks.Lendable = max(r.node.lendable(), backend.LeastLentBytes)
+	}
 	if told := lacks; id == r.node.ID() {
 		lacks = r.node.ownShortage()
 		lacks.Spare, lacks.Sensors, lacks.Lendable = told.Spare, told.Sensors, told.Lendable

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/node/nodetest"
@@ -77,6 +78,32 @@ func TestFullDisksRefuseADeletionThatWouldUseUpTheirReserve(t *testing.T) {
 	s.Await(0, "", "DELETE FROM curves WHERE id = 1")
 	s.Await(0, "199", "SELECT count(*) FROM curves")
 	s.Await(0, "", "DROP TABLE IF EXISTS curves")
+}
+
+func TestFullDisksRefuseALargeDeletionFromTheMomentThatTheirNodesStart(t *testing.T) {
+	tier.NoRace(t)
+	// One node serves before its first round of gossip.
+	s := startSessions(t, 1)
+	s.must(s.admin, "CREATE TABLE curves (id int PRIMARY KEY, curve text)")
+	s.Await(0, "", "INSERT INTO curves SELECT g, repeat('x', 100000) FROM generate_series(1, 200) g ON CONFLICT DO NOTHING")
+	s.Stop(0)
+	s.SetFreeDisk(0, 1)
+	s.Restart(0)
+	var err error
+	s.Eventually(func(ctx context.Context) error {
+		var connection *pgx.Conn
+		if connection, err = pgx.Connect(ctx, s.SQLURL(0)); err != nil {
+			return err
+		}
+		defer connection.Close(ctx)
+		if _, err = connection.Exec(ctx, "DELETE FROM curves"); client.Code(err) == pgerrcode.DiskFull {
+			return nil
+		}
+		return err
+	})
+	if err == nil {
+		t.Error("a deletion of 20 MB was let through")
+	}
 }
 
 func TestALargeRequestNeedsRoomForAllOfIt(t *testing.T) {

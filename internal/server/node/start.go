@@ -265,6 +265,7 @@ func (n *Node) rangeChanged(update replica.Update) {
 
 func (n *Node) startRouting(meter *rangeload.Meter) {
 	n.monitor = monitor.New(n.log)
+	n.tendReserve()
 	room := n.newRoom()
 	n.executor = exec.NewExecutor()
 	n.executor.Memory = n.config.memory
@@ -282,7 +283,7 @@ func (n *Node) startRouting(meter *rangeload.Meter) {
 		Meter: meter, Copies: n.readReplicas.Copies, Stands: n.keepsStanding, Monitor: n.monitor, DiskBytes: func() int64 { return n.store.DiskBytes() + n.segments.Bytes() },
 		Relieved: n.segments.Relieved, CopiedBytes: n.segments.CopiedBytes, Fill: n.fill, Log: n.log,
 	})
-	n.background(n.healthy, room.run, n.tendReserve)
+	n.background(n.healthy, room.run, n.keepReserve)
 }
 
 // prefetch begins a snapshot for a batch of statements.

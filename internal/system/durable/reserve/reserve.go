@@ -13,6 +13,7 @@ package reserve
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -58,13 +59,16 @@ type Disk struct {
 // Open returns fs with the reserve that dir holds. It writes nothing.
 func Open(fs vfs.FS, dir string) *Disk {
 	names, _ := fs.List(dir) // The folder is made with the first piece.
-	return &Disk{FS: fs, dir: dir, pieces: len(names), kept: lowerHalf(len(names))}
+	d := &Disk{FS: fs, dir: dir, pieces: len(names), kept: lowerHalf(len(names))}
+	d.lendable.Store(math.MaxInt64)
+	return d
 }
 
 // Full reports whether the disk should be given no new data.
 func (d *Disk) Full() bool { return d.full.Load() }
 
 // Lendable returns how much a full disk has for work that can wait: its free space, and the upper half of its reserve.
+// One that has not been measured has no limit.
 func (d *Disk) Lendable() int64 { return d.lendable.Load() }
 
 func pieceBytes(piece int) int64 {
