@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/system/memory"
 )
 
 func TestALargeTransactionWaitsForOlderOnesAndInACrowdHoldsNothingMeanwhile(t *testing.T) {
@@ -38,8 +39,12 @@ func TestALargeTransactionWaitsForOlderOnesAndInACrowdHoldsNothingMeanwhile(t *t
 			t.Error("one row waits, because large statements have its shape")
 		}
 		noError(t, <-ended)
+		grown := budget.Usage().Work[memory.Transactions]
 		for i := older; i < crowd; i++ {
 			start(c.Session(t), i, 8000)
+		}
+		if each := (budget.Usage().Work[memory.Transactions] - grown) / (crowd - older); each > 64<<10 {
+			t.Errorf("those that wait hold %d bytes each", each)
 		}
 		late := c.Session(t)
 		held := budget.Usage().Work

@@ -142,6 +142,14 @@ func TestATopicThatIsMadeAgainIsReadFromItsStart(t *testing.T) {
 
 func TestAPartitionsFormerOwnerBringsNoReadingBack(t *testing.T) {
 	t.Parallel()
+	// The record of the partition that it has kept is saved. After a truncation, for all that it knows, that was saved and truncated too.
+	for removal, savedAndRejected := range map[string]string{"DELETE FROM readings": "1 0", "TRUNCATE readings": "0 1"} {
+		t.Run(removal, func(t *testing.T) { testFormerOwner(t, removal, savedAndRejected) })
+	}
+}
+
+func testFormerOwner(t *testing.T, removal, savedAndRejected string) {
+	t.Parallel()
 	r := newRig(t, 1, 2)
 	r.config.Patience = time.Hour
 	direct := r.config
@@ -162,11 +170,10 @@ func TestAPartitionsFormerOwnerBringsNoReadingBack(t *testing.T) {
 	r.config = direct
 	r.start()
 	r.awaitCommitted(3)
-	r.rows("TRUNCATE readings")
+	r.rows(removal)
 	g.isShut.Store(false)
 	r.awaitCommitted(4)
-	// For all that it knows, the record of the partition that it has kept was saved and truncated too.
-	r.expect("SELECT concat((SELECT count(*) FROM readings), ' ', (SELECT count(*) FROM rejected_readings))", "0 1")
+	r.expect("SELECT concat((SELECT count(*) FROM readings), ' ', (SELECT count(*) FROM rejected_readings))", savedAndRejected)
 }
 
 func TestAMemberPostsNothingUnlessTheBrokerStillCountsIt(t *testing.T) {
