@@ -33,3 +33,11 @@ Posts also waited behind those queries at the turnstile of the HTTP port, which 
 | 8,000 | In line only, which was chosen | 2,136 and 2,425 | 0.05 s, 0.14 to 0.16 s |
 
 On two cores, 64 clients got 13,059 answers a second in line, and 10,080 before. Without the turnstile, refusals come quicker, and such clients then spend more of the core on them. Writes were put first.
+
+At 8,000 clients a query waits for over a second, from which the line refuses it as hopeless. With fewer, the node now keeps its peak. These are two runs each, in turn, while another cluster idled on the same cores:
+
+| Clients | Answers a second, before and after | Writes' p99, before and after |
+| --- | --- | --- |
+| 64 | 3,372 and 3,946; 6,051 and 6,527 | 94 and 119 ms; 56 and 52 ms |
+| 2,000 | 4,254 and 4,716; 7,852 and 7,845 | 317 and 422 ms; 66 and 66 ms |
+| 4,000 | 3,397 and 2,895, with refusals; 8,034 and 8,379, with none | 471 and 794 ms; 70 and 80 ms |
