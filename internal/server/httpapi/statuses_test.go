@@ -113,6 +113,10 @@ func TestAPostedValueWithAStatusThatNoRuleKnowsIsSetAside(t *testing.T) {
 	queryText(t, admin, "ALTER TABLE readings SET (good_statuses = '192, Gültig')")
 	queryText(t, admin, "ALTER TABLE readings RESET (quality_codes)")
 	postSteps(t, cluster, statusStep{"classic", "@,quality=192 n=1 1\n@,quality=0 n=2 2", 204, "n 1 192; n 2 bad"})
+	queryText(t, admin, "ALTER TABLE readings SET (good_statuses = 'Gültig, 1')")
+	postSteps(t, cluster, statusStep{"panel", "@,quality=1 n=1 1\n@,quality=0 n=2 2", 400, "n 1 1; n 2 doubtful status"})
+	queryText(t, admin, "ALTER TABLE readings SET (good_statuses = '0, 1')")
+	postSteps(t, cluster, statusStep{"either", "@,quality=1 n=1 1\n@,quality=0 n=2 2", 204, "n 1 1; n 2 0"})
 	queryText(t, admin, "ALTER TABLE readings SET (good_statuses = '*', quality_codes = 'da')")
 	postSteps(t, cluster, statusStep{"grades", "@,quality=B n=1 1\n@,quality=Bad n=2 2", 204, "n 1 B; n 2 bad"})
 }

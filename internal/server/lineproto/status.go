@@ -65,7 +65,7 @@ func (r statusRules) judge(text string) status {
 		return judged
 	case r.codes.IsBad(text):
 		judged.meaning = bad
-	case !r.good.TakesUnknown() && !r.codes.Understands(text):
+	case !r.good.TakesUnknown() && !r.codes.Understands(text), r.good.Doubts(text, r.codes):
 		judged.meaning = unknown
 		return judged
 	}

@@ -79,7 +79,8 @@ func (d *readingsDecoder) judge(c *statusColumn, cell string) (judged judgement,
 	} else if d.codes == quality.Unstated && quality.IsClassicBad(cell) {
 		judged.classic = backend.ClassicBad
 	}
-	return judged, d.agreeOnMeaning(heading, cell, isTruth || judged.isBad || d.codes.Understands(cell))
+	isUnderstood := d.codes.Understands(cell) && !d.good.Doubts(cell, d.codes)
+	return judged, d.agreeOnMeaning(heading, cell, isTruth || judged.isBad || isUnderstood)
 }
 
 // checkStatusesAreKnown fails if all rows had one status that is in doubt. It comes last, since other rows can show a likelier cause.

@@ -122,6 +122,8 @@ func TestAnImportGoesByItsTablesGoodStatuses(t *testing.T) {
 		{"SET (good_statuses = '192')", csv("192", "0"), "refused"},
 		{"SET (good_statuses = 'Gültig, *')", lines, "saved; saved"},
 		{"SET (good_statuses = '*, Gültig')", csv("B", "B"), "saved; saved"},
+		{"SET (good_statuses = '1')", csv("1", "0"), "refused"},
+		{"SET (good_statuses = '1')", csv("1", "Bad"), "saved; bad"},
 		{"SET (good_statuses = '*')", lines, "saved; saved"},
 		{"SET (good_statuses = '*')", csv("B", "B"), "saved; saved"},
 	} {

@@ -66,6 +66,18 @@ func (l GoodList) Settles(status string) bool {
 	return strings.TrimSpace(status) == ""
 }
 
+// Doubts reports whether a status that the list does not settle is a 0 which only OPC UA would make good.
+// A listed code that is not OPC's shows that the table has senders with codes of their own, such as 1 for valid and 0 for lost.
+func (l GoodList) Doubts(status string, codes Codes) bool {
+	if code, isCode := ParseCode(strings.TrimSpace(status)); !isCode || code != 0 || codes != Unstated {
+		return false
+	}
+	return slices.ContainsFunc(strings.Split(string(l), ","), func(listed string) bool {
+		_, isCode := Code(listed)
+		return isCode && !codes.Understands(listed)
+	})
+}
+
 // Understands reports whether IsBad knows a status, and does not merely let it pass.
 func (c Codes) Understands(status string) bool {
 	const uncertain, classicBits, firstSevere = 0x40, 0xFFFF, 1 << 30
