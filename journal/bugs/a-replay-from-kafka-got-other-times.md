@@ -23,5 +23,7 @@ The usual rules do the rest. A member asks only for records that were there at i
 **Cost.** A post of a backlog with such readings takes one more read. `BenchmarkConsumer/untimed` with 100,000 readings, on a shared machine, in thousands of readings a second, in three alternate runs with the read and without: 55 to 99 against 78 to 97 with one in a record, 78 to 131 against 99 to 131 with ten, and 78 to 79 against 98 to 132 with a hundred. Live records and records with times pay nothing. The read is a new task, so before finalizing a replay is as in 0.6.0.
 
 **Left.** One receipt cannot tell apart a record's readings of one sensor that are under 200 ms apart, as SenML's relative times can be, and a post in pieces could take one for another. So a post with such a record looks for none.
+A rejected line's receipt is rejected with it. On three nodes, 0.6.0 saved 40,000 records with bursts and statuses, the nodes were killed and split, and a new group read them again: all 71,308 values and 7,159 texts stayed single, but 58,670 statuses became 58,738, or 75,050 in a table that stores late readings.
+Going by the stored status instead would take a burst's next `Bad` line for a repeat in any backlog. `TestABadStatusThatAnEarlierReleaseGaveAnotherTimeIsARepeat` is expected to fail.
 
 **Tests.** `TestARecordThatAnEarlierReleaseGaveAnotherTimeIsARepeat`, `TestARewindInACompactedBurstDoublesNoReading`, `TestLateReadingsAreStoredBesideRecordsThatAreGone`, `TestOneRecordsCloseReadingsAreNotTakenForEachOther`, `TestALineTakesTheTimeOfItsStoredReceipt`.

@@ -127,7 +127,7 @@ func (o Options) remedyFor(err error) (remedy string) {
 		remedy = "drop its table, and start again"
 	} else if o.Tables != nil {
 		// Dropping them would take their views.
-		remedy = "truncate its tables, and start again"
+		remedy = "truncate its tables, with CASCADE if they have roll-ups, and start again"
 	}
 	if client.Code(err) == pgerrcode.ObjectNotInPrerequisiteState {
 		return "unless another restore has taken its place, " + remedy

@@ -36,6 +36,20 @@ func TestARecordThatAnEarlierReleaseGaveAnotherTimeIsARepeat(t *testing.T) {
 	}
 }
 
+// This is a known issue, so the test is expected to fail. A bad reading's receipt is rejected with it, and its status does not tell it from its neighbours.
+func TestABadStatusThatAnEarlierReleaseGaveAnotherTimeIsARepeat(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	r.storeLate()
+	_, err := r.conn.Exec(t.Context(), "INSERT INTO text_readings VALUES ('p', 'l', 'd', 'a.quality', '2024-03-13 10:00:00.0003Z', 'Bad')")
+	r.must(err)
+	r.sendPlaced(placed(0, 0, `{"a": 1, "quality": "Bad"}`))
+	if r.readAll(1); r.rows("SELECT count(*)::text FROM text_readings WHERE sensor = 'a.quality'") == "2" {
+		t.Skip("expected to fail: the status is stored twice")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
 func TestARewindInACompactedBurstDoublesNoReading(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1)
