@@ -19,5 +19,6 @@ That left the two minutes after a zone's return, and for a node that came to lea
 Only changes that nothing depends on, such as of slow keepers, still wait two minutes.
 
 **Cost.** The clock's brief stop comes 5 s after a return, when its servers may still be loading their copies. That was not timed on separate machines.
+In one run of 66 nodes on five cores, a zone that had been cut off for 22 s was ready 12 s after its return, with its keeper. Another zone was killed at once, and the cluster served on.
 
 **The test** is `TestALargeClusterSoonSpreadsKeepersThatDependOnOneZone`. It replaces `TestALargeClusterThatHasJustGrownSpreadsItsKeepersSoon`, which required the two minutes where no node had joined.

@@ -20,6 +20,6 @@ With eight clusters on four cores, it showed in 7 of 24 runs, and with 0.6.0 in 
 | By the keepers of its own view, which may be from before the cut | By those that its clock has just read |
 
 **Tests.** `TestAZoneIsNotReadyUntilEveryRangeCanDoWithoutAnyOther` and `TestTheZoneThatARangeDependsOnStaysReady`. The last three rows have none.
-With eight clusters on five shared cores, the case was wrong in 2 of 16 runs before, and in none of 16 after.
+With eight clusters on five shared cores, the case was wrong in 4 of 40 runs before, and in none of 40 after.
 
 **Cost.** While the meta range has four voters, the nodes of the zones with one are not ready. That lasts as long as one more voter takes to join or leave.

@@ -50,5 +50,6 @@ So the fault was still the first one: the pool shrank with each lost node, where
 
 **The second fix.** While queries wait, a pool replaces the connections of a node that has been gone for a second, one at a time, at the other nodes. It ends those stand-ins when the node is back.
 Beside the last run above, with the same delays, 0 failed, and the worst second took 1.1 s. The test is `TestAPoolKeepsItsSizeWhileANodeIsGone`.
+Alone on five cores, the case was then right three times, and its control once, with no failure. Two at a time on those cores, three runs and a control could not tell (the witness took 47 to 58 ms).
 
 **Cost.** A full pool now logs in to the surviving nodes during a loss, up to 100 times a second. A query that waits out a stall of 2.5 to 5 s in the generator now counts as failed, and not as slow. All clients of a run must be of one build.
