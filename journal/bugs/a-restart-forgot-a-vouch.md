@@ -9,6 +9,6 @@
 **Fix.** The vouched life lies in shared memory, behind the life itself. Whatever ends the life ends the word. Release 0.6.0 maps the same page, and leaves those bytes alone.
 The clock's keeper already saves its own clearing at once.
 
-**Test.** `TestAVouchOutlastsItsProcessAndNotItsMachine`. The simulation's nodes use the real `life` package, and so have it too.
+**Test.** `TestAVouchOutlastsItsProcessAndNotItsMachine`. The simulation's nodes use the real `life` package, and so have it too. Three real nodes asked for the word again before the fix, and served after it, in one run each.
 
 **Cost.** A replica that is still suspect after the restart skips its 2^24 terms once more, as it did for a second vouch.
