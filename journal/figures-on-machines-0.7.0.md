@@ -11,6 +11,7 @@
 7. What do a jump and a zone's loss wait for far above Veltra's load? 54 four-core machines at five times have the work of the 108 at ten, for half the price.
 8. What do garbage collections and changes of the number of threads cost a four-core machine whose host is busy? Seconds with a collection had two to five times the slow queries there, which no quiet machine shows.
 9. Before the one run on the most machines: do offers end the stall of the first load, and what does a zone's return still cost? Both showed only on hundreds of machines, and cold links only above 256, so 270 are the fewest.
+10. Keepers now spread 5 s after a zone returns, while it still loads its copies, where they waited two minutes. Does that make the return worse, and can a second zone go once the first is ready, under load? The rule holds only above 64 nodes, and the return's burst needs 90 machines.
 
 ## How it was measured
 
