@@ -8,6 +8,7 @@ Found by a model that tested 0.6.0 (K834).
 
 That was taken to be enough, and the tests of rows passed. But a search of three real nodes' files still found 30 copies of nine values minutes later. Storage compacts on a schedule only where rows were deleted, so an overwritten version stays until Pebble happens to get there. The old remedy, to set the column to NULL first, had not worked either.
 A version that has NULL in place of a value now counts as a deletion. Counting every update would compact each busy table every 20 minutes.
+On the same three nodes, with 500,000 rows and a steady updater, no file had any of the nine values after 21 minutes, and no update was lost.
 
 | Option | Why not |
 | --- | --- |
