@@ -49,6 +49,7 @@ func TestAHeldReadingThatWasTruncatedStaysAway(t *testing.T) {
 		"alone":            {"TRUNCATE readings"},
 		"twice":            {"TRUNCATE readings", correction("a", 1), "TRUNCATE readings", "TRUNCATE readings"},
 		"deleted first":    {"DELETE FROM readings", "TRUNCATE readings"},
+		"deleted widely":   {"DELETE FROM readings WHERE ts < '2100-01-01' AND device = 'e'", "TRUNCATE readings"},
 		"in a transaction": {"BEGIN; TRUNCATE readings; TRUNCATE readings; ALTER TABLE readings SET (retention = '100 years'); COMMIT"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -61,6 +62,16 @@ func TestAHeldReadingThatWasTruncatedStaysAway(t *testing.T) {
 				t.Errorf("the copy, a newer reading and one that was first sent afterwards are saved: %s, want %s", got, want)
 			}
 		})
+	}
+}
+
+func TestAHeldReadingStaysAwayIfItWasHiddenAtATruncation(t *testing.T) {
+	r := newRivalry(t)
+	held := backend.WriteOptions{HeldSince: r.snapshot().Stamp}
+	r.saves("e", 0, held)
+	run(t, r.rival, "ALTER TABLE readings SET (retention = '1 day')", "TRUNCATE readings", "ALTER TABLE readings RESET (retention)")
+	if r.saves("e", 0, held) {
+		t.Error("the truncated reading is back")
 	}
 }
 

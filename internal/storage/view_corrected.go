@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"shoal/internal/contract/scan"
@@ -107,6 +108,19 @@ func (b *batch) LastCorrections(into map[catalog.TableID]topology.Stamp) error {
 		}
 	}
 	return nil
+}
+
+func (b *batch) NewestCorrected(table catalog.TableID) (int64, error) {
+	newest := int64(math.MinInt64)
+	if !slices.Contains(b.view.contents.tables, keyspace.LayerTable(table)) {
+		return newest, nil
+	}
+	err := b.eachCorrected(table, func(_ int, _ string, row []byte) error {
+		in := wire.NewReader(row)
+		newest = max(newest, corrections.ReadHead(&in).Latest)
+		return in.Err()
+	})
+	return newest, err
 }
 
 // concerns reports whether corrections may concern a window, given the Latest that they were decoded with.

@@ -43,6 +43,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 
 - [A connector's further try undid a TRUNCATE, and a Kafka member's restart any deletion](a-further-try-undid-a-truncation.md): N1047
 - [Lines that held up others were acknowledged, and expired at once](stuck-lines-expired-at-once.md)
+- [A TRUNCATE forgot the sensors that a DELETE had emptied](a-truncation-forgot-deleted-sensors.md): N1061
 - [A DELETE outlasted its deadline, and a savepoint an advisory lock](a-delete-outlasted-its-deadline.md): N1043, N1042
 - [A fast clock's deleted readings came back](a-fast-clocks-readings-came-back.md): N1048
 - [Writes lost their places in a reorder window](writes-lost-their-places-in-a-window.md): N1000, N1001, N1024

@@ -25,7 +25,7 @@ type Corrector interface {
 	ForeseeReadings(ctx context.Context, snapshot Snapshot, readings []Reading) (Foreseen, error)
 	// RemoveRejected deletes those rows of tables of rejected readings that have not changed after a stamp. It reorders the list.
 	RemoveRejected(ctx context.Context, since topology.Stamp, readings []Reading, by Author) error
-	// NewestTime returns the latest time at which a series table has had a reading that has not expired, deleted or not, or catalog.NoCutoff. It needs version.V8.
+	// NewestTime returns the latest time at which a series table has had a reading, deleted or not, or its cutoff if that is later. It needs version.V8.
 	NewestTime(ctx context.Context, snapshot Snapshot, table catalog.TableID) (int64, error)
 	// LastCorrections returns, for the tables that have had a deletion or a backfill, a stamp that
 	// each further one raises. None is above the given one.

@@ -96,6 +96,9 @@ type Batch interface {
 	// LastCorrections raises each table's entry to the stamp of its last deletion or backfill in
 	// the batch or near it. That may be above the view's.
 	LastCorrections(into map[catalog.TableID]topology.Stamp) error
+	// NewestCorrected returns the latest time of a table's deleted and backfilled readings in the batch or near it, or math.MinInt64.
+	// That includes those of sensors which have none left, and so are not among Sensors.
+	NewestCorrected(table catalog.TableID) (int64, error)
 }
 
 // Window is the times from From to To, both included, in Unix microseconds.

@@ -52,7 +52,7 @@ func rejectTruncated(readings []backend.Reading, tables *catalog.Catalog, heldSi
 
 // NewestTime asks every range, as backend.Corrector describes.
 func (w *Writer) NewestTime(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID) (int64, error) {
-	newest, fleet := catalog.NoCutoff, keys.Prefix()
+	newest, fleet := snapshot.Cutoff(table), keys.Prefix()
 	asked := protocol.Query{Task: protocol.TaskNewestTime, Stamp: snapshot.Stamp, Heavy: true, Extent: fleet}
 	asked.Args = wire.AppendInt(wire.AppendUint(nil, table), snapshot.Cutoff(table))
 	_, err := w.asker.Gather(ctx, &asked, []keys.Span{fleet}, func(served protocol.Part) error {
@@ -96,13 +96,9 @@ func (f *newestFinder) visit(batch scan.Batch) error {
 			if summaries[device].Count > 0 {
 				f.newest = max(f.newest, summaries[device].LastTime)
 			}
-			deleted, err := batch.Barred(f.Table, sensor, device, later)
-			if err != nil {
-				return err
-			} else if len(deleted) > 0 {
-				f.newest = max(f.newest, deleted[len(deleted)-1].To)
-			}
 		}
 	}
-	return nil
+	corrected, err := batch.NewestCorrected(f.Table)
+	f.newest = max(f.newest, corrected)
+	return err
 }

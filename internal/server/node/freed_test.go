@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/replication/replica"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/storage"
@@ -46,5 +48,34 @@ func TestAFreeingEndsOnlyTheOlderSnapshotsThatNeedItsData(t *testing.T) {
 		if refusal, _ := errors.AsType[*pgconn.PgError](err); refusal == nil || refusal.Code != sqlstate.SnapshotTooOld {
 			t.Errorf("the snapshot shows %d of 50 readings, with the error %v", n, err)
 		}
+	}
+}
+
+func TestAHeldReadingStaysAwayIfItsSensorLeftMemoryBeforeATruncation(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection, host, router := c.Connect(0), c.Node(0).Host(), c.Node(0).Router()
+	run := func(statements string) backend.Snapshot {
+		_, err := connection.Exec(t.Context(), statements)
+		snapshot, unread := router.Snapshot(t.Context())
+		if err = cmp.Or(err, unread); err != nil {
+			t.Fatal(err)
+		}
+		return snapshot
+	}
+	held, device := run("INSERT INTO readings VALUES ('p', 'l', 'd', 's', 'epoch', 1)").Stamp, keys.Device("p", "l", "d")
+	deleted := run("DELETE FROM readings").Stamp
+	c.Eventually(func(ctx context.Context) error {
+		local := host.Lookup(device)
+		return local.Data.(*storage.Range).EraseSensors(ctx, deleted, func(encoded []byte) error {
+			_, _, err := host.Write(ctx, replica.Proposal{Range: local.Range.ID, Command: encoded})
+			return err
+		})
+	})
+	now := run("TRUNCATE readings")
+	again := backend.Reading{Device: device, Table: now.Catalog.Tables["readings"].ID, Sensor: "s", Value: 1}
+	rejected, err := router.WriteReadings(t.Context(), []backend.Reading{again}, backend.WriteOptions{HeldSince: held, Undated: now.Now})
+	if len(rejected) != 1 || err != nil {
+		t.Errorf("the copy of the deleted reading was rejected as %v, with the error %v", rejected, err)
 	}
 }
