@@ -162,6 +162,36 @@ func TestManyIdleSensorsLeaveMemoryAndComeBack(t *testing.T) {
 	expectCount(t, r.Range, r.stamp, math.MinInt64, names*each+1)
 }
 
+// This is a known issue, so the test is expected to fail. No cache keeps the sensors that a read has brought back.
+func TestAReadOfAllTimeLoadsIdleSensorsOnce(t *testing.T) {
+	const names = 3000
+	r := newSealedRange(t)
+	for i := range names {
+		readings := steady(keys.Device("p", "l", fmt.Sprint(i%10)), epoch, 1)
+		readings[0].Sensor = fmt.Sprint("batch", i)
+		r.do(command.EncodeReadings(nil, readings))
+	}
+	r.sealAll()
+	r.evict(1 << 20)
+	check(t, save(r.Range))
+	allocations := testing.AllocsPerRun(1, func() {
+		view := openAt(r.Range, r.stamp)
+		defer view.Close()
+		listed := 0
+		check(t, view.Batches(func(b scan.Batch) error {
+			listed += len(b.Sensors(readingsTable))
+			return nil
+		}))
+		if listed != names || r.Size().Sensors > 0 {
+			t.Fatalf("%d sensors are listed, and %d in memory", listed, r.Size().Sensors)
+		}
+	})
+	if allocations >= names {
+		t.Skipf("expected to fail: a second read makes %.0f allocations", allocations)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
 func TestASensorTakesAnyNumberOfBackfillsNewestFirst(t *testing.T) {
 	const loads = corrections.OldMaxLayers + 100
 	r := newSealedRange(t)

@@ -1,10 +1,9 @@
 package segment
 
 import (
-	"slices"
-
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/types"
 )
 
@@ -34,29 +33,57 @@ func (q *Query) suitsDays(r *run) bool {
 	return (q.Summaries || q.Settles != nil) && r.days.size > 0 && covers && q.calendar.length > 0
 }
 
-// daysOf returns a table in which one row, with no place, stands for several chunks of a device that lie in one day. Other chunks keep
-// their own. It is given all the tables of a run's chunks.
-func (c calendar) daysOf(chunks []*table) *table {
-	devices := chunks[0].devices
-	days := &table{devices: devices, starts: make([]int32, len(devices)+1)}
-	for device := range devices {
-		var day *row
-		var left uint64
-		for _, t := range chunks {
-			for _, chunk := range t.of(device) {
-				if day != nil && uint64(chunk.LastTime-day.FirstTime) < left {
+// dayMerger makes a table in which one row, with no place, stands for several chunks of a device that lie in one day. Other chunks keep
+// their own. It takes a run's tables of chunks in order, and keeps none of them. It reuses its memory.
+type dayMerger struct {
+	calendar
+	devices []keys.Key
+	// rows are in the order in which they were begun, and open has each device's last.
+	rows []placedRow
+	open []openDay
+}
+
+// openDay is the position of a row, and how long its day lasts from its first time. The zero value takes no chunk.
+type openDay struct {
+	position int
+	left     uint64
+}
+
+func (m *dayMerger) begin(c calendar) {
+	*m = dayMerger{calendar: c, rows: m.rows[:0], open: m.open[:0]}
+}
+
+func (m *dayMerger) add(t *table) {
+	if m.devices = t.devices; len(m.open) == 0 {
+		m.open = append(m.open, make([]openDay, len(t.devices))...)
+	}
+	for device := range m.open {
+		open, chunks := &m.open[device], t.of(device)
+		for i := range chunks {
+			chunk := &chunks[i]
+			if open.left > 0 {
+				if day := &m.rows[open.position]; uint64(chunk.LastTime-day.FirstTime) < open.left {
 					block.Merge(&day.Summary, &chunk.Summary, ^scan.Need(0))
 					day.chunk, day.cells = place{}, place{}
 					continue
 				}
-				_, into := types.FloorDivide(chunk.FirstTime%c.length-c.phase, c.length)
-				days.rows = append(days.rows, chunk)
-				day, left = &days.rows[len(days.rows)-1], uint64(c.length-into)
 			}
+			_, into := types.FloorDivide(chunk.FirstTime%m.length-m.phase, m.length)
+			*open, m.rows = openDay{len(m.rows), uint64(m.length - into)}, append(m.rows, placedRow{row: *chunk, device: int32(device)})
 		}
-		days.starts[device+1] = int32(len(days.rows))
 	}
-	days.rows = slices.Clone(days.rows)
+}
+
+func (m *dayMerger) table() *table {
+	days := &table{devices: m.devices, starts: make([]int32, len(m.devices)+2), rows: make([]row, len(m.rows))}
+	order, devices := make([]int64, len(m.rows)), make([]int64, len(m.rows))
+	for i := range m.rows {
+		devices[i] = int64(m.rows[i].device)
+	}
+	days.sortByDevice(order, devices)
+	for position, i := range order {
+		days.rows[position] = m.rows[i].row
+	}
 	return days
 }
 

@@ -32,7 +32,7 @@ func (f Files) topTable(ref Ref, r *run, wide bool) (*table, error) {
 }
 
 // leaves fills the gaps in the tables of some neighbouring leaves, with one read.
-func (f Files) leaves(ref Ref, leaves []leaf, devices []keys.Key, tables []*table, keep bool) error {
+func (f Files) leaves(ref Ref, leaves []leaf, devices []keys.Key, tables []*table) error {
 	keyOf := func(i int) cacheKey { return cacheKey{id: ref.ID, offset: leaves[i].table.offset} }
 	first, last := len(leaves), -1
 	for i := range leaves {
@@ -54,9 +54,8 @@ func (f Files) leaves(ref Ref, leaves []leaf, devices []keys.Key, tables []*tabl
 				if err != nil {
 					return err
 				}
-				if tables[i] = t; keep {
-					f.Cache.put(keyOf(i), t, t.bytes())
-				}
+				tables[i] = t
+				f.Cache.put(keyOf(i), t, t.bytes())
 			}
 		}
 		return nil
@@ -65,19 +64,33 @@ func (f Files) leaves(ref Ref, leaves []leaf, devices []keys.Key, tables []*tabl
 
 // mergedTable returns a run's days of a calendar that the file has no table of.
 func (f Files) mergedTable(ref Ref, r *run, c calendar, wide bool) (*table, error) {
-	return cached(f, cacheKey{id: ref.ID, offset: r.chunks.offset, variant: [4]int64{c.length, c.phase}}, func() (_ *table, err error) {
-		chunks := make([]*table, max(len(r.leaves), 1))
-		if len(r.leaves) == 0 {
-			chunks[0], err = loadTable(f, ref, r.chunks, layout{start: r.start})
-		} else if days, failure := f.topTable(ref, r, wide); failure != nil {
-			err = failure
-		} else {
-			err = f.leaves(ref, r.leaves, days.devices, chunks, false)
+	return cached(f, cacheKey{id: ref.ID, offset: r.chunks.offset, variant: [4]int64{c.length, c.phase}}, func() (days *table, err error) {
+		whole, devices := r.chunks, []keys.Key(nil)
+		if last := len(r.leaves) - 1; last >= 0 {
+			top, err := f.topTable(ref, r, wide)
+			if err != nil {
+				return nil, err
+			}
+			whole, devices = extent{r.leaves[0].table.offset, r.leaves[last].table.end() - r.leaves[0].table.offset}, top.devices
 		}
-		if err != nil {
-			return nil, err
-		}
-		return c.daysOf(chunks), nil
+		// A year has millions of chunks, so each table is merged while the processor's cache still holds it.
+		err = decodeTables(f, ref, whole, func(d *tableDecoder, encoded []byte) error {
+			d.merger.begin(c)
+			if len(r.leaves) == 0 {
+				if err := d.merge(encoded, layout{start: r.start}); err != nil {
+					return err
+				}
+			}
+			for i := range r.leaves {
+				l := &r.leaves[i]
+				if err := d.merge(encoded[l.table.offset-whole.offset:][:l.table.size], layout{start: l.chunks.offset, devices: devices}); err != nil {
+					return err
+				}
+			}
+			days = d.merger.table()
+			return nil
+		})
+		return days, err
 	})
 }
 
@@ -178,7 +191,7 @@ func (p *openPart) load(files Files, sensor string, q *Query, x *item) (err erro
 	}
 	tables, first := p.tablesOf(intersect(x.Window, q.Window))
 	if len(p.run.leaves) > 0 {
-		return files.leaves(p.Ref, p.run.leaves[first:][:len(tables)], p.devices, tables, true)
+		return files.leaves(p.Ref, p.run.leaves[first:][:len(tables)], p.devices, tables)
 	}
 	tables[0], err = files.table(p.Ref, p.run.chunks, layout{start: p.run.start}, p.wide)
 	return err

@@ -187,13 +187,16 @@ type tableDecoder struct {
 	integers []int64
 	values   []float64
 	places   []place
+	// merged is the last table that merger was given.
+	merged table
+	merger dayMerger
 }
 
 var tableDecoders = sync.Pool{New: func() any { return new(tableDecoder) }}
 
 // decodeTables reads an extent, and lends a decoder for the tables in it.
 func decodeTables(source Source, ref Ref, at extent, decode func(d *tableDecoder, encoded []byte) error) error {
-	const mostPooledNumbers = 1 << 19
+	const mostPooledNumbers, rowNumbers = 1 << 19, int(unsafe.Sizeof(placedRow{}) / 8)
 	d := tableDecoders.Get().(*tableDecoder)
 	encoded, frames, err := read(source, ref, at, d.frames)
 	if err != nil {
@@ -202,7 +205,7 @@ func decodeTables(source Source, ref Ref, at extent, decode func(d *tableDecoder
 	if decode(d, encoded) != nil {
 		return errMalformed(ref)
 	}
-	if d.frames = frames; cap(d.integers)+cap(d.frames)/8 <= mostPooledNumbers {
+	if d.frames = frames; cap(d.integers)+cap(d.frames)/8+rowNumbers*cap(d.merger.rows) <= mostPooledNumbers {
 		tableDecoders.Put(d)
 	}
 	return nil
@@ -216,26 +219,41 @@ func loadTable(source Source, ref Ref, at extent, l layout) (t *table, _ error) 
 	return t, err
 }
 
-// decode takes all the columns first, so that the rows, which are many times as large, are written once and in order.
 func (d *tableDecoder) decode(encoded []byte, l layout) (*table, error) {
+	t := new(table)
+	return t, d.decodeInto(t, encoded, l)
+}
+
+// merge gives a table to the decoder's merger.
+func (d *tableDecoder) merge(encoded []byte, l layout) error {
+	err := d.decodeInto(&d.merged, encoded, l)
+	if err == nil {
+		d.merger.add(&d.merged)
+	}
+	return err
+}
+
+// decodeInto reuses the memory of t. It takes all the columns first, so that the rows, which are many times as large, are written once and in order.
+func (d *tableDecoder) decodeInto(t *table, encoded []byte, l layout) error {
 	in := wire.NewReader(encoded)
 	// A batch of 128 numbers takes at least a byte.
 	deviceCount, rowCount := in.Uint(), in.Uint()
 	if deviceCount > scan.MaxBatchDevices || rowCount == 0 || rowCount > 128*uint64(len(encoded)) {
-		return nil, wire.ErrMalformed
+		return wire.ErrMalformed
 	}
-	n, t := int(rowCount), &table{devices: l.devices, borrows: l.devices != nil}
+	n := int(rowCount)
+	*t = table{devices: l.devices, borrows: l.devices != nil, starts: t.starts[:0], rows: t.rows}
 	if !t.borrows {
 		t.devices = readDevices(&in, int(deviceCount))
 	}
-	t.starts = make([]int32, len(t.devices)+2)
+	t.starts = append(t.starts, make([]int32, len(t.devices)+2)...)
 	d.integers, d.values = resize(d.integers, 10*n), resize(d.values, 6*n)
 	integers := func(column int) []int64 { return d.integers[column*n:][:n] }
 	values := func(column int) []float64 { return d.values[column*n:][:n] }
 	spare, order, sizes, counts, times, lengths, ends := integers(0), integers(1), integers(2), integers(3), integers(4), integers(5), d.integers[6*n:]
 
 	if block.ReadDifferences(&in, spare); !t.sortByDevice(order, spare) {
-		return nil, wire.ErrMalformed
+		return wire.ErrMalformed
 	}
 	block.ReadTrend(&in, sizes)
 	block.ReadTrend(&in, counts)
@@ -269,16 +287,16 @@ func (d *tableDecoder) decode(encoded []byte, l layout) (*table, error) {
 	d.places = resize(d.places, 2*n)
 	chunks, cells := d.places[:n], d.places[n:]
 	if !l.locate(chunks, cells, times, sizes, cellsSizes) {
-		return nil, wire.ErrMalformed
+		return wire.ErrMalformed
 	}
-	t.rows = make([]row, n)
+	t.rows = resize(t.rows, n)
 	for position, i := range order {
 		r := &t.rows[position]
 		r.Count, r.Sum, r.Spread, r.Min, r.Max = counts[i], sums[i], spreads[i], least[i], most[i]
 		r.FirstTime, r.LastTime, r.First, r.Last = times[i], times[i]+lengths[i], firsts[i], lasts[i]
 		r.chunk, r.cells, t.readings = chunks[i], cells[i], t.readings+counts[i]
 	}
-	return t, in.End()
+	return in.End()
 }
 
 // locate sets the places of the stored rows, from their first times and sizes, and reports whether those make sense.
