@@ -10,9 +10,9 @@ import (
 	"shoal/internal/values/version"
 )
 
-// cluster is a view of one row.
+// cluster is a view of one row. Whoever may import needs it, to know which rules hold.
 func cluster() *View {
-	return newView(catalog.ReadRole, func(s Session) ([]Session, error) { return []Session{s}, nil },
+	return newView(catalog.AnyRole, func(s Session) ([]Session, error) { return []Session{s}, nil },
 		count("cluster_version", func(s Session) int64 { return int64(s.Catalog().ClusterVersion) }), text("cluster_id", func(s Session) string { return s.Backup().Cluster }))
 }
 

@@ -2,11 +2,15 @@ package importer_test
 
 import (
 	"fmt"
+	"net/url"
 	"strings"
 	"testing"
+	"time"
 
+	"shoal/internal/server/lineproto"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tests/tier"
+	"shoal/internal/tools/client"
 	"shoal/internal/tools/importer"
 )
 
@@ -138,5 +142,30 @@ func TestAnImportGoesByItsTablesGoodStatuses(t *testing.T) {
 		if got != c.want {
 			t.Errorf("%s, %q: got %q and %v, want %q", c.option, c.file, got, err, c.want)
 		}
+	}
+}
+
+func TestAUserWhoMayNotReadImportsByTheTablesGoodStatuses(t *testing.T) {
+	t.Parallel()
+	cluster := start(t)
+	admin := cluster.Connect(0)
+	run(t, admin, "CREATE USER gateway PASSWORD 'secret' IN ROLE ingest; ALTER TABLE readings SET (good_statuses = 'Gültig')")
+	address, err := url.Parse(cluster.SQLURL(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	address.User = url.UserPassword("gateway", "secret")
+	options := forDevice("d")
+	options.Precision = lineproto.Precision(time.Second)
+	loader, err := importer.New(t.Context(), client.Target{address.String()}, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const lines = "readings,plant=p,line=l,device=d,quality=Gültig v=1 1710324000\nreadings,plant=p,line=l,device=d,quality=Ungültig v=2 1710324001\n"
+	if err = loader.Load(t.Context(), "file", strings.NewReader(lines)); err == nil {
+		err = loader.Save(t.Context(), func(int) {})
+	}
+	if got := column(t, admin, "SELECT value::text FROM readings"); got != "1" || err != nil {
+		t.Errorf("saved %q, with the error %v", got, err)
 	}
 }
