@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/clock"
 	"shoal/internal/values/topology"
 )
 
@@ -47,6 +48,22 @@ func TestOnlyTheFirstReturnOfManyExcusesTheRest(t *testing.T) {
 		observer.setDown(100*time.Second, 3, false)
 		if got := observer.entry(lost).downFor(2 * time.Minute); got != wanted || observer.entry(early).downFor(2*time.Minute) != 119*time.Second {
 			t.Errorf("of %d nodes that were lost, the last has been silent for %v, or an earlier one was excused", lost, got)
+		}
+	}
+}
+
+func TestAZoneThatHearsOnlyItselfKnowsThatItWasAway(t *testing.T) {
+	for _, size := range []int{9, 90} {
+		c := newCrowd(size)
+		c.view.Keepers = c.view.Keepers.Next(clock.Handoff{}, []topology.NodeID{1, 2, 3, 4, 5})
+		isInside := func(id topology.NodeID) bool { return id%3 == 0 }
+		c.rounds(5)
+		c.blocked = func(from, to topology.NodeID) bool { return isInside(from) != isInside(to) }
+		c.rounds(30)
+		for _, each := range c.tables[1:] {
+			if isAway := each.awayAt == c.now; isAway != isInside(each.self) {
+				t.Errorf("of %d nodes, %d is away: %t", size, each.self, isAway)
+			}
 		}
 	}
 }

@@ -166,6 +166,12 @@ func (t *table) justDown(now time.Duration, id topology.NodeID) bool {
 	return e.down && now-e.downAt < keepSuspect
 }
 
+// hasLostTheKeepers reports whether most of the clock's keepers are down for this node. So they are in a zone that is cut off, whose nodes still hear each other.
+func (t *table) hasLostTheKeepers(view *meta.View) bool {
+	keepers := view.Keepers.Nodes()
+	return len(keepers) > 0 && !topology.GroupOf(keepers).HasMajority(func(id topology.NodeID) bool { return !t.entry(id).down })
+}
+
 // round beats once, and returns the message and the nodes to send it to.
 func (t *table) round(now time.Duration, view *meta.View, load backend.NodeLoad) ([]topology.NodeID, []byte) {
 	// A node that is cut off is of no use as a replica. It goes on sending, so that it is
@@ -177,7 +183,8 @@ func (t *table) round(now time.Duration, view *meta.View, load backend.NodeLoad)
 	t.rounds, t.unanswered = t.rounds+1, t.unanswered+1
 	t.setLoad(t.self, load, now)
 	t.watch(now)
-	if cutOff || len(view.Nodes) > 1 && (t.unanswered > missedBeats || len(t.active(view)) <= 1) {
+	isAlone := len(view.Nodes) > 1 && (t.unanswered > missedBeats || len(t.active(view)) <= 1)
+	if cutOff || isAlone || t.hasLostTheKeepers(view) {
 		t.awayAt = now
 	}
 	t.believeRumours(now)
