@@ -137,8 +137,8 @@ func isRefusal(err error) bool {
 	return regexp.MustCompile(`^(40|53|54|55|58|72|22012|23000|57014)`).MatchString(client.Code(err))
 }
 
-// checkNodes fails unless each node lives, and has always kept to its memory.
-func (r *rig) checkNodes(after string) {
+// checkNodes fails unless each node lives, and has always kept to its memory. It returns the highest peak.
+func (r *rig) checkNodes(after string) (peakMiB int) {
 	r.t.Helper()
 	for _, node := range r.cluster.Manifest().Nodes {
 		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID)) // A dead node has none.
@@ -149,10 +149,11 @@ func (r *rig) checkNodes(after string) {
 		}
 		peak, _ := strconv.Atoi(found[1])
 		program, _ := strconv.Atoi(found[2])
-		if used := (peak - program) >> 10; used > mostMiB {
-			r.t.Fatalf("node %d has taken %d MiB of its %d by the end of %s", node.ID, used, budgetMiB, after)
+		if peakMiB = max(peakMiB, (peak-program)>>10); peakMiB > mostMiB {
+			r.t.Fatalf("node %d has taken %d MiB of its %d by the end of %s", node.ID, peakMiB, budgetMiB, after)
 		}
 	}
+	return peakMiB
 }
 
 func (r *rig) runAll(kinds []kind) {
@@ -168,8 +169,7 @@ func (r *rig) runAll(kinds []kind) {
 		} else if err = work(); err != nil && !isRefusal(err) {
 			r.t.Fatalf("%s: %v", what, err)
 		}
-		r.checkNodes(what)
-		r.t.Logf("%4.1f s, %.70s: %.90v", time.Since(began).Seconds(), what, err)
+		r.t.Logf("%4.1f s, %d MiB, %.70s: %.90v", time.Since(began).Seconds(), r.checkNodes(what), what, err)
 	}
 }
 
