@@ -18,6 +18,8 @@ import (
 func TestAWriteAfterItsDeadlineSavesNothing(t *testing.T) {
 	t.Parallel()
 	c := nodetest.Start(t, 1)
+	// A new clock starts at 1, and the deadline 0 is none.
+	c.Await(0, "t", "SELECT shoal.stamp() > 1")
 	c.Await(0, "", "CREATE USER gateway PASSWORD 'a long secret' IN ROLE ingest")
 	config := c.Connect(0).Config()
 	config.User, config.Password = "gateway", "a long secret"

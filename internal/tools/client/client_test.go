@@ -214,7 +214,10 @@ func TestWorkWaitsForAClusterOfWhichOneNodeIsStartingAndTheOthersAreDown(t *test
 
 // A pooler gives each message to any of its sessions.
 func TestAFenceSetsItsDeadlineOnlyWithItsStatement(t *testing.T) {
-	connection := nodetest.Start(t, 1).Connect(0)
+	c := nodetest.Start(t, 1)
+	// A new clock starts at 1, which is still within the deadline below.
+	c.Await(0, "t", "SELECT shoal.stamp() > 1")
+	connection := c.Connect(0)
 	const insert = "INSERT INTO equipment (plant, line, device) VALUES ('p', 'l', 'd')"
 	if _, err := connection.Exec(t.Context(), "SELECT shoal.set_deadline(1)"); err != nil {
 		t.Fatal(err)
