@@ -43,6 +43,7 @@ The known issue had multiplied the first view's time. But that ends before its i
 | --- | --- |
 | Seeking by blocks in place of filters, after a command's first 32 keys | No gain: nine took 44 s either way. Resolving alternates between a table and its feed, so the keys do not rise |
 | 160 MiB more for Pebble's cache | 45 s. Pebble takes its memory tables and large batches out of that cache, so filters are read again and again. Not kept, since a small node has no such room |
+| **The cache has 64 MiB from about 850 MiB of memory on**, where that took 2.1 GiB. It lies outside the heap, where such a node has room | Kept. The case's twenty views took 111 and 100 s before, and 78 s twice with about that cache. Its limit is 120 s or more. The test is `TestTheCacheOfAGibibyteNodeHasRoomBesideAllItsMemoryTables` |
 
 ## `REFRESH` waits for two refreshes: the least that it can
 

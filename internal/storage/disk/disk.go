@@ -166,11 +166,18 @@ func (d *DB) Settle() error {
 	return nil
 }
 
+// cacheBytes sizes Pebble's cache, which its memory tables and large batches take their room from first. Lookups are several times
+// slower once that leaves none for filters. So it gets what a node keeps outside Go's heap, less what the program and the parser need there.
+func cacheBytes(budget *memory.Budget) int64 {
+	const leastPercent, outsidePercent, othersBytes, mostBytes = 3, 15, 64 << 20, 64 << 20
+	return max(budget.Share(leastPercent, mostBytes), budget.Share(outsidePercent, othersBytes+mostBytes)-othersBytes)
+}
+
 func (d *DB) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:                          failStopFS{pacedFS{SectorFS{d.options.FS}, d}, d, new(sync.Map), new(atomic.Bool)},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		CacheSize:                   d.options.Memory.Share(3, 64<<20),
+		CacheSize:                   cacheBytes(d.options.Memory),
 		DisableWAL:                  d.options.Volatile,
 		MemTableSize:                8 << 20,
 		MemTableStopWritesThreshold: 4,
