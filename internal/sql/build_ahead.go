@@ -54,7 +54,14 @@ func (x *execution) fill(s *define.Statement, planned []rules.Demands) error {
 	for _, d := range planned {
 		var building []*catalog.Index
 		table := x.catalog.Tables[d.Table.Name]
-		for i := 0; table != nil && i < len(table.Rules.Indexes); i++ {
+		if table == nil {
+			continue
+		}
+		if slices.ContainsFunc(d.Indexes, func(index *catalog.Index) bool { return !hasIndex(table, index) }) {
+			// An earlier statement that failed has dropped it only now. Going on would build it under the table's lock.
+			return x.mayWaitFor(sqlstate.LostConflict())
+		}
+		for i := range table.Rules.Indexes {
 			if index := &table.Rules.Indexes[i]; index.Building && slices.ContainsFunc(d.Indexes, index.IsLike) {
 				building, s.Built = append(building, index), append(s.Built, index.ID)
 			}
@@ -68,6 +75,10 @@ func (x *execution) fill(s *define.Statement, planned []rules.Demands) error {
 	}
 	x.ctx = backend.Afresh(x.ctx)
 	return x.renewCatalog()
+}
+
+func hasIndex(table *catalog.Table, like *catalog.Index) bool {
+	return slices.ContainsFunc(table.Rules.Indexes, func(index catalog.Index) bool { return index.IsLike(like) })
 }
 
 // foreseeIndexes tries a definition on a copy of the catalog. If that fails, so will the statement.

@@ -67,3 +67,26 @@ func TestAnOutageEndsTheBuildingOfAnIndexInTimeAndLeavesNone(t *testing.T) {
 		})
 	}
 }
+
+// The failed statement's node drops the index late, when its repeat has already joined in.
+func TestAnIndexThatIsDroppedBeforeItsFillingIsStillBuiltBesideWrites(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		s, other := c.Session(t), c.Session(t)
+		s.Must(recipesWithRows)
+		c.AfterCatalogChange = func() error {
+			if len(c.Catalog().Tables["recipes"].Rules.Indexes) == 0 || len(c.Catalog().Pending) > 0 {
+				return nil
+			}
+			c.AfterCatalogChange = nil
+			_, err := other.Run("DROP INDEX i")
+			whenBuilding(c, "recipes", func() error {
+				_, err := other.Run("INSERT INTO recipes VALUES (3)")
+				return err
+			})
+			return err
+		}
+		s.Must("CREATE INDEX i ON recipes (revision)")
+		expect(t, s, "SELECT count(*) FROM recipes WHERE revision = 1", "3")
+	})
+}

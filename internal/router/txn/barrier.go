@@ -37,7 +37,7 @@ func (co *Coordinator) Barrier(ctx context.Context, tables []*catalog.Table) err
 		change.Tables = append(change.Tables, table.ID)
 		span = keys.Span{Start: min(span.Start, spanOf(table).Start), End: max(span.End, spanOf(table).End)}
 	}
-	for blockers := new(Blockers); ; {
+	for blockers := (&Blockers{barred: true}); ; {
 		work := barring{broadcast: broadcast{Change: change}}
 		j := gather.Write{Commands: &work, Floor: snapshot.Stamp, Urgent: true}
 		if err := co.asker.Write(ctx, &j, span); err != nil {

@@ -10,6 +10,8 @@ import (
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/storage/command"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -124,5 +126,18 @@ func TestNoRowsOfAWriteAppearAfterALoneDropOfOneOfItsTables(t *testing.T) {
 	err := overtaken(t, c, insertBoth, func() { run(t, conn, "DROP TABLE a") })
 	if b := count(t, conn, "b"); b != 1 || !sqlstate.Is(err, sqlstate.Conflict) {
 		t.Errorf("the other table has %d rows, and the write gave %v", b, err)
+	}
+}
+
+// A range names one of them at a time, and half a second for each would outlast the statement.
+func TestABarrierWaitsOnceForAllTheCommitsOfADeadNode(t *testing.T) {
+	router, rows := nodetest.Start(t, 1).Node(0).Router(), inserts("a", 30)
+	for i, row := range rows {
+		if err := router.Abandon(t.Context(), command.RequestID{byte(i + 1)}, row); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := router.Barrier(t.Context(), []*catalog.Table{{ID: rows[0].Table, Kind: catalog.GlobalTable}}); err != nil {
+		t.Error(err)
 	}
 }

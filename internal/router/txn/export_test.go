@@ -27,6 +27,13 @@ func (s stalling) Random() uint64 {
 	return s.Scheduler.Random()
 }
 
+// Abandon leaves an intent on a row, as a commit does whose coordinator has died.
+func (co *Coordinator) Abandon(ctx context.Context, id command.RequestID, row backend.Mutation) error {
+	dead := command.Request{ID: id, Anchor: row.Device, Deadline: math.MaxInt64}
+	work := Changes{Change: command.Change{Kind: command.Prepare, Request: dead, Catalog: math.MaxUint32}, Rows: []backend.Mutation{row}}
+	return co.asker.Write(ctx, &gather.Write{Commands: &work, Urgent: true}, work.Span())
+}
+
 // TryAbort does what a senior commit does to the request that has an intent on a row, and returns that one's record.
 func (co *Coordinator) TryAbort(ctx context.Context, row backend.Mutation) (command.Outcome, error) {
 	senior := command.Request{Anchor: row.Device, Deadline: math.MaxUint32}

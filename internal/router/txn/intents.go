@@ -31,6 +31,8 @@ type Blockers struct {
 	// since is when each request was first met.
 	since map[command.RequestID]time.Duration
 	began time.Duration
+	// barred means that no intent can have come since the first was met, so each has been there for that long.
+	barred bool
 }
 
 // Wait returns when it is worth trying again. own is nil for a write that has no request.
@@ -53,7 +55,9 @@ func (b *Blockers) Wait(ctx context.Context, co *Coordinator, own *command.Reque
 			continue
 		}
 		_, known := b.since[met.request.ID]
-		if !known {
+		if b.barred {
+			b.since[met.request.ID] = b.began
+		} else if !known {
 			b.since[met.request.ID] = now
 		}
 		if waited := now - b.since[met.request.ID]; waited < blockerTimeout {
