@@ -65,5 +65,7 @@ The ranges overlap, so these runs show no gain on the twelve. In the slow second
 | 4 | The same 492 | 0.6.0 | The same client | Its first load stood still, and gave up after about 90 s |
 | 5 | 108 × 4 | `1d4b28c9` | Ten times, with a zone's loss | Stolen 4 and 15%. Typical 52 and jumps up to 518 before the cut. Then [the clock had no majority](bugs/a-new-cluster-kept-its-clock-in-one-zone.md), and **9.8 of 24 million queries failed** |
 | 5 | 108 × 4 | With that fix | The same | Stolen 5 and 54%, and up to 31% of a generator. None of 24 million failed. Typical 82, 123 without the zone, and 87 after its return. The cut took 242, the return 406, and jumps 481 to 680. The first eight seconds took up to 1,417, nearly all of it waiting for a connection |
+| 10 | 90 × 1 | `95d367af` | 0.3 of the fleet, 8,000, no jump | Typical 25 to 30. The cut took 65, the return 120, and the seconds around the change of keepers under 30. **The zone was [ready at once](bugs/a-zone-that-heard-itself-was-ready-at-once.md).** A second zone was cut off 28 s after the return, while some ranges still had two voters there, and 6,486 queries failed |
+| 10 | 90 × 1, other machines | With that fix, `a20c7a08` | The same | Typical 45. The cut took 144, the return 195, and the seconds around the change of keepers under 60. The voters took 45 to 50 s to move back, and the zone was ready after 53. A second zone was cut off just then, which took 244, and its return 309. 3 of a million queries failed; I did not look at when |
 
 More than 500 machines were refused. There was no run of 0.6.0 on the 108 with the new client.
