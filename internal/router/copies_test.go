@@ -8,6 +8,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/sched"
+	"shoal/internal/server/node/nodetest"
 	"shoal/internal/storage/command"
 	"shoal/internal/tests/tier"
 	"shoal/internal/values/keys"
@@ -126,4 +127,49 @@ func TestADeleteWhoseNodeStandsStillAfterItsLastCheckDeletesNothing(t *testing.T
 			r.expect("a=0 b=0 t=0")
 		})
 	}
+}
+
+// savesBesideOverlappingStatus posts a late value and some long texts, and reports whether the value is saved.
+// A Bad line takes its time between the post's check and its command.
+func (r *rivalry) savesBesideOverlappingStatus(texts int) bool {
+	run(r.t, r.rival, "INSERT INTO readings VALUES ('p', 'l', 'd', 'a', to_timestamp(9), 0)")
+	checked, device := r.snapshot(), keys.Device("p", "l", "d")
+	run(r.t, r.rival, "INSERT INTO text_readings VALUES ('p', 'l', 'd', 'a.quality', to_timestamp(5), 'Bad')")
+	table := checked.Catalog.Tables["readings"]
+	readings := []backend.Reading{{Device: device, Table: table.ID, Sensor: "a", Time: 5_000_000, Value: 7}}
+	for i := range texts {
+		long := &backend.Detail{Text: fmt.Sprintf("%060000d", i), IsText: true}
+		readings = append(readings, backend.Reading{Device: device, Table: table.Text, Sensor: "t", Time: int64(1 + i), Line: int32(1 + i), Detail: long})
+	}
+	// An overwrite has it checked before it is sent, as a backlog is.
+	readings = append(readings, backend.Reading{Device: device, Table: table.ID, Sensor: "c", Line: int32(1 + texts), Detail: &backend.Detail{Overwrites: true}})
+	_, err := r.WriteReadings(r.t.Context(), readings, backend.WriteOptions{WithStatuses: true, Snapshot: &checked})
+	r.expectCode(err, "")
+	var isSaved bool
+	r.expectCode(r.rival.QueryRow(r.t.Context(), "SELECT count(*) > 0 FROM readings WHERE value = 7").Scan(&isSaved), "")
+	return isSaved
+}
+
+func TestALateValueIsNotSavedBesideAStatusThatFollowedItsCheck(t *testing.T) {
+	if newRivalry(t).savesBesideOverlappingStatus(0) {
+		t.Error("it is saved")
+	}
+}
+
+// This is a known issue, so the test is expected to fail.
+func TestALongPostsLateValueIsNotSavedBesideAStatusThatFollowedItsCheck(t *testing.T) {
+	if newRivalry(t).savesBesideOverlappingStatus(80) {
+		t.Skip("expected to fail: it shows as Bad")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
+// This is a known issue, so the test is expected to fail.
+func TestAHeldReadingThatWasTruncatedStaysAwayBeforeFinalizing(t *testing.T) {
+	r := newRivalry(t, nodetest.Unfinalized)
+	held := backend.WriteOptions{HeldSince: r.snapshot().Stamp}
+	if run(t, r.rival, "TRUNCATE readings"); r.saves("d", 0, held) {
+		t.Skip("expected to fail: the reading is back")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
+	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
@@ -38,9 +39,9 @@ type rivalry struct {
 	mayReject bool
 }
 
-func newRivalry(t *testing.T) *rivalry {
+func newRivalry(t *testing.T, adjust ...func(*node.Config)) *rivalry {
 	t.Parallel()
-	c := nodetest.Start(t, 1)
+	c := nodetest.Start(t, 1, adjust...)
 	r := &rivalry{Router: c.Node(0).Router(), t: t, cluster: c, rival: c.Connect(0)}
 	engine := sql.NewEngine(sql.Config{Reader: r, Writer: r, Schema: c.Node(0).Meta(), Record: func(...backend.Event) {}})
 	r.session = (&sqltest.Cluster{Engine: engine}).SessionOf(t, r.rival.Config().User)

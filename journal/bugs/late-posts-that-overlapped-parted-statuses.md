@@ -22,6 +22,6 @@
 | No statuses | 4.9, 5.0, 4.9 | 5.4, 7.1, 12.2 | 46, 33, 41 | 40, 43, 65 |
 | Tagged `Good` | 22, 15, 15 | 30, 34, 47 | 175, 137, 188 | 170, 193, 217 |
 
-**Left.** A device that has too much in one post for one command is staged, or sent in several rounds, and is compared only once.
+**Left.** A device that has too much in one post for one command is staged, or sent in several rounds, and is compared only once. `TestALongPostsLateValueIsNotSavedBesideAStatusThatFollowedItsCheck` is expected to fail.
 
 **Tests.** `TestABackfillIsHeldIfAStatusHasTakenItsTimeSinceItsCheck`, `TestLatePostsThatOverlapPartNoValueFromItsStatus`, and the simulation's `TestPostsWithStatuses`.
