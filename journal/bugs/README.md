@@ -159,6 +159,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Sparkplug lost what a stop had left, and trusted aliases across a gap](sparkplug-lost-what-a-stop-had-left.md): K820, M810, K824
 - [Statuses that nothing explained were taken for good](statuses-were-taken-for-good.md): K812, P804
 - [`good_statuses` did not reach an import, and hid OPC DA's 192](good-statuses-did-not-reach-an-import.md): N1040, N1041
+- [Erasing a dropped column filled a tight disk](erasing-a-column-filled-a-disk.md): N1063
 - [An import needed the role `read`](an-import-needed-the-role-read.md): N1062
 - [A listed 1 made a panel's 0 good](a-listed-1-made-a-panels-0-good.md): N1060
 - [Kafka's times went by a sensor's spelling, and a member waited past a partition's end](kafka-hashed-a-sensors-spelling-and-waited-past-the-end.md): N1044, N1045, N1046

@@ -13,6 +13,7 @@ import (
 	"shoal/internal/sql/commit"
 	"shoal/internal/sql/rollup/freezing"
 	"shoal/internal/system/memory"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/version"
 )
 
@@ -41,7 +42,7 @@ func (n *Node) registerJobs() *upkeep.Runner {
 	jobs.Register(n.dealRoles())
 	jobs.Register(n.newReaper().Job())
 	jobs.Register(segments.FollowArchiveSetting(n.meta))
-	jobs.Register(upkeep.Job{Round: n.engine.Eraser().Run, Every: upkeep.Period, On: upkeep.Elected, Failure: "erasing the values of dropped columns is put off"})
+	jobs.Register(n.eraseColumns())
 	n.registerFeedJobs(jobs)
 	n.registerRefreshing(jobs)
 	jobs.Register(freezing.Mend(rollups))
@@ -79,4 +80,18 @@ func (n *Node) newReaper() *leases.Reaper {
 func (n *Node) keptSnapshots() time.Duration {
 	kept, _ := leases.Kept(n.meta, n.config.memory)
 	return kept
+}
+
+func (n *Node) eraseColumns() upkeep.Job {
+	eraser := n.engine.Eraser()
+	eraser.Nodes = func() map[topology.NodeID]backend.NodeLoad {
+		loads := map[topology.NodeID]backend.NodeLoad{}
+		for _, member := range n.gossip.Members() {
+			if member.IsUp() {
+				loads[member.ID] = member.NodeLoad
+			}
+		}
+		return loads
+	}
+	return upkeep.Job{Round: eraser.Run, Every: upkeep.Period, On: upkeep.Elected, Failure: "erasing the values of dropped columns is put off"}
 }

@@ -20,6 +20,7 @@ import (
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
 
@@ -30,6 +31,9 @@ const (
 	Delay = time.Minute
 	// A commit is small, since others who write its rows wait for it.
 	batchRows, batchBytes = 256, 256 << 10
+	// Old versions, feeds and compactions take room, which new data must not lack. So each disk needs roomFactor times
+	// what has been stored again of a table, or as much as all its data, or plentyBytes.
+	roomFactor, plentyBytes = 16, 32 << 30
 )
 
 // Eraser belongs to one goroutine. It is safe to run several at once.
@@ -38,6 +42,8 @@ type Eraser struct {
 	// CPU and Memory may be nil.
 	CPU    *cpu.Scheduler
 	Memory *memory.Budget
+	// Nodes, unless it is nil, returns the loads of those that are up.
+	Nodes func() map[topology.NodeID]backend.NodeLoad
 
 	known map[drop]progress
 }
@@ -52,6 +58,8 @@ type progress struct {
 	seen time.Time
 	// isDone is set once a whole search has found no value.
 	isDone bool
+	// stored counts the bytes of the rows that it has stored again, and refused those of the batch that last lacked room.
+	stored, refused int64
 }
 
 // Run makes one pass over each table that is due.
@@ -67,7 +75,7 @@ func (e *Eraser) Run(ctx context.Context) (err error) {
 			p.seen = time.Now()
 		}
 		if !p.isDone && time.Since(p.seen) >= Delay && c.LockHolder(table.ID) == 0 {
-			found, failure := e.pass(backend.Afresh(ctx), table.ID)
+			found, failure := e.pass(backend.Afresh(ctx), table.ID, &p)
 			// A pass that has outlasted its snapshot has left less for the next.
 			if p.isDone = !found && failure == nil; failure != nil && (!found || !sqlstate.Is(failure, sqlstate.SnapshotTooOld)) {
 				err = errors.Join(err, fmt.Errorf("table %q: %w", table.Name, failure))
@@ -80,7 +88,10 @@ func (e *Eraser) Run(ctx context.Context) (err error) {
 }
 
 // pass erases what one snapshot shows, and reports whether another pass is needed.
-func (e *Eraser) pass(ctx context.Context, id catalog.TableID) (found bool, _ error) {
+func (e *Eraser) pass(ctx context.Context, id catalog.TableID, p *progress) (found bool, _ error) {
+	if err := e.checkRoom(p, p.refused); err != nil {
+		return true, err
+	}
 	snapshot, err := e.Committer.Reader.Snapshot(ctx)
 	if err != nil {
 		return false, err
@@ -103,9 +114,15 @@ func (e *Eraser) pass(ctx context.Context, id catalog.TableID) (found bool, _ er
 	var bytes int
 	flush := func() error {
 		task.Pause()
-		err := e.save(backend.Afresh(ctx), snapshot, table, batch)
+		if err := e.checkRoom(p, int64(bytes)); err != nil {
+			return err
+		}
+		if err := e.save(backend.Afresh(ctx), snapshot, table, batch); err != nil {
+			return err
+		}
+		p.stored += int64(bytes)
 		batch, bytes = batch[:0], 0
-		return err
+		return nil
 	}
 	env := exec.Env{Functions: new(builtin.Env), Reader: e.Committer.Reader, Snapshot: snapshot, Memory: &memory.Owner{Budget: e.Memory, User: user}}
 	err = query.Run(task, &env, func(rows [][]types.Value) (err error) {
@@ -121,6 +138,21 @@ func (e *Eraser) pass(ctx context.Context, id catalog.TableID) (found bool, _ er
 		return found, err
 	}
 	return found, flush()
+}
+
+// checkRoom fails if a further batch of some bytes would crowd a disk.
+func (e *Eraser) checkRoom(p *progress, bytes int64) error {
+	if p.refused = 0; bytes == 0 || e.Nodes == nil {
+		return nil
+	}
+	for id, load := range e.Nodes() {
+		needed := min(roomFactor*(p.stored+bytes), load.DiskBytes, plentyBytes)
+		if load.Replicas > 0 && (load.DiskFull || load.Room.Measured && load.Room.Bytes < needed) {
+			p.refused = bytes
+			return fmt.Errorf("the disk of node %d has too little room to store its rows again", id)
+		}
+	}
+	return nil
 }
 
 // save stores the newest versions of some rows again, without the dropped values. No index or constraint has those.

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/erase"
@@ -14,6 +15,7 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
 
@@ -140,6 +142,27 @@ func TestNoRowIsStoredAgainWhileARecoveryHasTheColumnsInDoubt(t *testing.T) {
 			if await(); (secrets(t, c, "orders") == 600) != inDoubt {
 				t.Errorf("with doubt %v, %d values are stored", inDoubt, secrets(t, c, "orders"))
 			}
+		}
+	})
+}
+
+func TestErasingLeavesMostOfATightDisksRoomAndGoesOnOnceThereIsMore(t *testing.T) {
+	onFakeClock(t, func(t *testing.T, c *sqltest.Cluster, s *sqltest.Session, _ func()) {
+		s.Must(`CREATE TABLE notes (id int PRIMARY KEY, body text, phone text);
+			INSERT INTO notes SELECT n, repeat('x', 10000), 'secret' FROM generate_series(1, 200) n; ALTER TABLE notes DROP COLUMN phone`)
+		eraser, load := c.Engine.Eraser(), backend.NodeLoad{Replicas: 1, DiskBytes: 1 << 30, Room: backend.Room{Measured: true, Bytes: 16 << 20}}
+		eraser.Nodes = func() map[topology.NodeID]backend.NodeLoad { return map[topology.NodeID]backend.NodeLoad{1: load} }
+		var err error
+		for range 5 {
+			err = eraser.Run(t.Context())
+			time.Sleep(erase.Delay)
+		}
+		if left := secrets(t, c, "notes"); err == nil || left < 90 || left == 200 {
+			t.Errorf("with room for about half of them, %d values are left, and the error is %v", left, err)
+		}
+		load.Room.Bytes = 64 << 20
+		if err = eraser.Run(t.Context()); err != nil || secrets(t, c, "notes") != 0 {
+			t.Errorf("with room for all, some are left, and the error is %v", err)
 		}
 	})
 }
