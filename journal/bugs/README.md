@@ -63,6 +63,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [`ALTER` reached states that nothing checked](alter-reached-states-that-nothing-checked.md)
 - [Foreign keys missed or mistook children](foreign-keys-missed-or-mistook-children.md)
 - [Building an index hung, or left a part behind](building-an-index-hung-or-left-a-part.md)
+- [An index could not be made again just after an outage](an-index-could-not-be-made-again-after-an-outage.md): N1080
 - [Three statements took a name wrongly](three-statements-took-the-wrong-name.md)
 - [An old view disagreed with its text, and finalizing moved another's shifts](an-old-view-disagreed-with-its-text.md)
 - [What an operator was not told, and a stranger was](what-an-operator-was-not-told.md)
