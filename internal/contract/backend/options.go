@@ -9,7 +9,10 @@ import (
 
 // ReceiptLead and ReceiptReach are how long before and after a line's time its receipt is looked for.
 // The first is short, so that a sender whose numbers start again meets none of its former ones.
-const ReceiptLead, ReceiptReach = 999 * time.Microsecond, 100 * time.Millisecond
+const (
+	ReceiptLead  = 999 * time.Microsecond
+	ReceiptReach = 100 * time.Millisecond
+)
 
 // WriteOptions is who writes some readings, and what they have done ahead of that. The zero value is for the node's own writes.
 type WriteOptions struct {
