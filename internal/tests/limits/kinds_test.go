@@ -56,7 +56,7 @@ var ofRows = []kind{
 	{run: func(r *rig) error { return r.backUpAndRestore("t") }},
 	{covers: "dropped.Job", sql: "DROP TABLE IF EXISTS restored, twin, copied", passes: true},
 	{run: (*rig).splitAndMerge, passes: true},
-	{covers: "AT_DropColumn n.engine.Eraser", sql: "ALTER TABLE t DROP IF EXISTS n", passes: true},
+	{covers: "AT_DropColumn n.eraseColumns", sql: "ALTER TABLE t DROP IF EXISTS n", passes: true},
 	{run: (*rig).addNode, passes: true},
 	{covers: "TruncateStmt", sql: "BEGIN; TRUNCATE t; INSERT INTO equipment VALUES ('p', 'l', 'd'); COMMIT"},
 }
