@@ -2,6 +2,7 @@ package sql_test
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/system/memory"
+	"shoal/internal/tests/tier"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -129,4 +131,38 @@ func TestALargeTransactionReservesWhatItsCommitWillCopy(t *testing.T) {
 		}
 		s.Must("ROLLBACK")
 	}
+}
+
+// This is a known issue, so the test is expected to fail. The budget cannot tell a statement's scans from those of its user's others.
+func TestALoneQueryThatCanNeverFitIsNotToldToTryAgain(t *testing.T) {
+	c := sqltest.New(t)
+	c.Session(t).Must(`CREATE TABLE docs (id int PRIMARY KEY, body text); INSERT INTO docs SELECT g, g || repeat('x', 10000) FROM generate_series(1, 4000) g`)
+	// It shows if the last straw is a scan's, and not the statement's own.
+	blamesOthers := false
+	for mebibytes := int64(40); mebibytes < 80; mebibytes += 2 {
+		c.SetScanMemory(withBudget(c, mebibytes<<20))
+		_, err := c.Session(t).Run("SELECT count(DISTINCT body) FROM (SELECT body FROM docs OFFSET 0) d")
+		if err == nil || !strings.Contains(err.Error(), "out of memory") {
+			t.Fatalf("with %d MiB it ended with %v", mebibytes, err)
+		}
+		blamesOthers = blamesOthers || memory.IsShortage(err)
+	}
+	expectToFail(t, blamesOthers, "it blames other work")
+}
+
+// This is a known issue, so the test is expected to fail. A backward scan cannot go on where its last page ended.
+func TestABackwardScanOfManyPagesReadsEachRowOnce(t *testing.T) {
+	tier.NoRace(t)
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE docs (id int PRIMARY KEY, body text); INSERT INTO docs SELECT g, g || repeat('x', 1000000) FROM generate_series(1, 100) g")
+	// The rows are too large for the cache, so each read of one allocates it.
+	allocated := func(order string) uint64 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		expect(t, s, "SELECT count(*) FROM (SELECT * FROM docs ORDER BY id "+order+" OFFSET 0) d WHERE body LIKE '%x'", "100")
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	forward, backward := allocated("ASC"), allocated("DESC")
+	expectToFail(t, backward > forward+150<<20, "it reads them again for each page")
 }

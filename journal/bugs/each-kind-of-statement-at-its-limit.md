@@ -23,6 +23,15 @@ A rejected text is in its row's key too, and no one of the 20 places that copy i
 **The test that stays.** `internal/tests/limits` has the list of kinds, and runs it on nodes of 256 MiB over four shapes of table, and on a full disk. It fails if the code gains a statement, a clause of `ALTER TABLE` or a job that the list lacks.
 It starts the jobs that wait for 30 s or more, but does not wait for them to end. A node fails it at one and a half times its budget, since the collector's limit is soft.
 
+**Seen, and left open.** None loses anything, and no fix was tried.
+
+| Symptom | Test |
+| --- | --- |
+| A lone statement that can never fit gets `53000`, if the last reservation is one of its scans' | `TestALoneQueryThatCanNeverFitIsNotToldToTryAgain` is expected to fail |
+| A backward scan starts again for each page: 700 MB took 25 s, and 3 s forward | `TestABackwardScanOfManyPagesReadsEachRowOnce` is expected to fail |
+| A commit of 200,000 rows or more, or a refresh beside such commits, sometimes got "answering too slowly" on a sound node, mostly on crowded cores. A build that printed the stack did not meet it | None |
+| A load of 32 MB of texts for each of ten devices got `40003` beside 1.1 GB of free disk, since its devices of the last ten seconds each count sevenfold | None |
+
 **Wrong guess.** Ten times the usual size seemed the hard case. But such a statement is refused early. The one that passes a node's memory is the largest that is
 still taken, which the runs found by shrinking a statement until it was.
 

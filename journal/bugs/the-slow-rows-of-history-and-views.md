@@ -57,5 +57,6 @@ or aborts it, and repeated calls then starve the view. The manual now states the
 | Lost history holds up a roll-up | [Its note](lost-history-holds-up-a-rollup.md) still holds: going on needs a frozen and a freed time for each range |
 | A granted view reads no summaries | A rounding of constants could be proved not to fail, but a dashboard's `now() - interval` cannot, and an error would tell whether a hidden row matches. Only reasoned |
 | A view of sums is held whole | [Two attempts](view-used-twice-held-the-whole-table.md) have failed, and no third was made |
+| A test's wait for an archive never ended | Seven tests of buckets passed seven times each on crowded cores, and reading the archiver showed no wait without an end. The cause is still unknown |
 | A query with no window over idle sensors | It reads one stored row for each, which is the price of their leaving memory. `TestAReadOfAllTimeLoadsIdleSensorsOnce` is expected to fail |
 | `53000` for many queries of cold history | [The cores are full](../tight-cores.md), so only a benchmark shows it. It was not run again |

@@ -19,6 +19,7 @@ import (
 	"shoal/internal/sql"
 	"shoal/internal/sql/exec"
 	"shoal/internal/storage/storagetest"
+	"shoal/internal/system/memory"
 	"shoal/internal/system/monitor"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -75,6 +76,9 @@ func New(t testing.TB) *Cluster {
 	}})
 	return c
 }
+
+// SetScanMemory has fragments draw on a budget, as a node's do.
+func (c *Cluster) SetScanMemory(budget *memory.Budget) { c.executor.Memory = budget }
 
 // SetLeastLine sets the executor's. It starts low, so that tests of few devices read whole lines.
 func (c *Cluster) SetLeastLine(devices int) { c.executor.LeastLine = devices }
