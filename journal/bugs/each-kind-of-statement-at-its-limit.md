@@ -38,4 +38,5 @@ still taken, which the runs found by shrinking a statement until it was.
 **Options that lost.** A higher charge for each row would have halved the documented 512 MiB of a transaction on every node, and made small transactions wait their turn sooner.
 One factor for all would have cost wide rows, whose texts no step copies. Twice the charge past 64 MiB was tried first, and left a deletion at 631 MiB and an upsert at 666.
 
-**Cost.** A node of 512 MiB now deletes between 307,000 and 361,000 short rows at once, where it took 500,000 and passed its memory. Two million need a node of about 3 GiB. Parquet files of long texts have up to four times as many row groups.
+**Cost.** A node of 512 MiB now deletes between 307,000 and 361,000 short rows at once, where it took 500,000 and passed its memory. A node of 1 GiB refuses an `UPDATE` of 400,000 rows, which 0.6.0 took. Two million deleted rows need a node of about 3 GiB. Parquet files of long texts have up to four times as many row groups.
+Scans of two million short texts took 59 and 66 ms of CPU for a filter, against 59 twice, and 17 and 16 for a grouping, against 16 and 14, on busy cores.
