@@ -378,12 +378,20 @@ func (c *change) write(x *execution, proposed []*rowChange) ([]*rowChange, error
 	if x.alone() {
 		return c.commit(x, proposed)
 	}
+	t := &x.session.transaction
+	t.foundBytes = 0
 	changes, stored, err := c.atSnapshot(x, proposed)
 	if err != nil {
 		return nil, err
 	}
-	t := &x.session.transaction
-	return changes, cmp.Or(c.addTo(x, &t.Writes, changes), t.remember(step{c, x, proposed, stored, changes}))
+	if err := cmp.Or(c.addTo(x, &t.Writes, changes), t.remember(step{c, x, proposed, stored, changes})); err != nil {
+		return changes, err
+	}
+	// A rigid transaction keeps no steps, so only a change of a stored row keeps what the statement has found.
+	if t.rigid && c.Kind == bind.Insert && !slices.ContainsFunc(changes, func(r *rowChange) bool { return r.old != nil }) {
+		return changes, x.session.refundFound()
+	}
+	return changes, nil
 }
 
 // commit saves the changes of a statement that is a whole transaction. It assumes that old rows

@@ -2,6 +2,7 @@ package sql_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -69,6 +70,29 @@ func TestLargeRowsThatAConstraintFindsAreCountedAsTheyAreRead(t *testing.T) {
 		c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: c, Schema: c, Memory: memory.New(budget)})
 		if _, err := c.Session(t).Run(text); !sqlstate.Is(err, sqlstate.PastLimit) || node.bytes > budget {
 			t.Errorf("%s read %d MiB, and ended with %v", text, node.bytes>>20, err)
+		}
+	}
+}
+
+func TestLargeRowsThatAnUpsertLeavesAloneDoNotFillItsTransaction(t *testing.T) {
+	c := sqltest.New(t)
+	c.Session(t).Must(`CREATE TABLE docs (id int PRIMARY KEY, name int UNIQUE, body text);
+		INSERT INTO docs SELECT g, g, g || repeat('x', 500000) FROM generate_series(1, 150) g`)
+	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Memory: memory.New(64 << 20)})
+	for upsert, fits := range map[string]bool{
+		"(0, %d) ON CONFLICT (name) DO NOTHING":                          true,
+		"(%d, 0) ON CONFLICT (id) DO NOTHING":                            true,
+		"(0, %d), (-1, -1) ON CONFLICT DO NOTHING":                       true,
+		"(0, %d) ON CONFLICT (name) DO UPDATE SET body = '' WHERE false": true,
+		"(0, %d) ON CONFLICT (name) DO UPDATE SET body = ''":             false,
+	} {
+		s := c.Session(t)
+		_, err := s.Run("BEGIN")
+		for i := 1; i <= 150 && err == nil; i++ {
+			_, err = s.Run(fmt.Sprintf("INSERT INTO docs VALUES "+upsert, i))
+		}
+		if s.Must("ROLLBACK"); fits && err != nil || !fits && !sqlstate.Is(err, sqlstate.PastLimit) {
+			t.Errorf("%s ended with %v", upsert, err)
 		}
 	}
 }

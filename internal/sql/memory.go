@@ -64,9 +64,20 @@ func (s *Session) chargeRow(bytes int) error {
 // chargeFound counts a stored row that a change has met. The change's own cost covers a row of the usual size.
 func (s *Session) chargeFound(row []types.Value) error {
 	if extra := excessOf(row); extra > 0 {
+		s.transaction.foundBytes += extra
 		return s.charge(extra)
 	}
 	return nil
+}
+
+// refundFound gives back what chargeFound has counted for the last change, which has kept none of those rows.
+func (s *Session) refundFound() error {
+	t := &s.transaction
+	if t.foundBytes == 0 {
+		return nil
+	}
+	t.heldBytes, t.foundBytes = t.heldBytes-t.foundBytes, 0
+	return s.charge(0)
 }
 
 // excessOf returns by how many bytes a row is larger than usual.

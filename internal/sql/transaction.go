@@ -40,6 +40,8 @@ type transaction struct {
 	heldBytes int
 	// copyBytes is what the commit will take besides.
 	copyBytes int
+	// foundBytes is the part of heldBytes for the stored rows that its last change has met.
+	foundBytes int
 	// named is a stored catalog in which the tables that it has written have the names by which it did so.
 	named   *catalog.Catalog
 	audited audit.Transaction

@@ -22,6 +22,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 ## Memory, disks and history
 
 - [Each kind of statement at its limit](each-kind-of-statement-at-its-limit.md)
+- [Upserts that did nothing filled a transaction](skipped-upserts-filled-a-transaction.md): N1120
 - [A full disk was not known at a node's start](a-full-disk-was-not-known-at-a-start.md)
 - [A query of a silent bucket was refused late](a-silent-bucket-was-refused-late.md): N1002
 - [The slow rows of history and views](the-slow-rows-of-history-and-views.md): K842, K843, L805
