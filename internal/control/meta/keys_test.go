@@ -50,3 +50,18 @@ func TestAKeyIsRevokedOnceItsNodeIsRemovedAndNoMemberUsesIt(t *testing.T) {
 	register("a", "db1", "own1")
 	expect("once each member has its own", "own3 own4 shared")
 }
+
+// This is a known issue, so the test is expected to fail.
+func TestADrainedPodsCopyOfASharedKeyIsNoMembersAnyMore(t *testing.T) {
+	s := newState()
+	for i, pod := range []string{"shoal-0", "shoal-1"} {
+		s.apply(command{ID: uint64(1 + i), Register: []Node{{Folder: pod, Node: topology.Node{PeerAddress: pod}, Keys: []pki.Fingerprint{"shared"}}}})
+	}
+	if refusal := s.apply(command{ID: 3, SetState: &stateChange{Node: 2, State: Removed}}).Refusal; refusal != nil {
+		t.Fatal(refusal)
+	}
+	if s.view.RevokedKeys()["shared"] == 0 {
+		t.Skip("expected to fail: the other pod keeps the key valid")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}

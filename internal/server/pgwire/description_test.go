@@ -2,7 +2,10 @@ package pgwire_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"shoal/internal/server/node/nodetest"
 )
@@ -36,4 +39,27 @@ func TestAResultDescribesItsColumnsLengthsAndPrecisions(t *testing.T) {
 			t.Errorf("%s has the modifiers %v, want %v", query, got, want)
 		}
 	}
+}
+
+// This is a known issue, so the test is expected to fail. PostgreSQL has the change wait for the Sync.
+func TestAQueryThatIsPreparedAndRunAtOnceOutlastsAChangeOfType(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	connection, migration := cluster.Connect(0), cluster.Connect(0)
+	must(t, migration, "CREATE TABLE jobs (id int PRIMARY KEY, hours int)")
+	// The Flush only shows when the Parse is done.
+	frontend := connection.PgConn().Frontend()
+	frontend.Send(&pgproto3.Parse{Query: "SELECT hours FROM jobs"})
+	frontend.Send(&pgproto3.Flush{})
+	if err := frontend.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := frontend.Receive(); err != nil {
+		t.Fatal(err)
+	}
+	must(t, migration, "ALTER TABLE jobs ALTER hours TYPE numeric")
+	got := exchange(t, connection, &pgproto3.Bind{}, &pgproto3.Describe{ObjectType: 'P'}, &pgproto3.Execute{}, &pgproto3.Sync{})
+	if strings.Contains(got, "0A000") {
+		t.Skip("expected to fail: the replies are " + got)
+	}
+	t.Errorf("this now gives %s: make it a plain test, and remove the known issue", got)
 }

@@ -3,8 +3,12 @@ package importer_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"strings"
 	"testing"
+
+	"shoal/internal/tools/client"
+	"shoal/internal/tools/importer"
 )
 
 // These are known issues, so the test is expected to fail. Each file should be refused, or have a row left out.
@@ -50,6 +54,35 @@ func TestAGearIsNoTag(t *testing.T) {
 	}
 	if _, err := checker(t)(gears); err != nil {
 		t.Skipf("expected to fail: %v", err)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
+// This is a known issue, so the test is expected to fail.
+func TestAnImportByAUserWhoMayNotReadSavesNoValueBesideAnotherRowsStatus(t *testing.T) {
+	t.Parallel()
+	cluster := start(t)
+	admin := cluster.Connect(0)
+	run(t, admin, `CREATE USER gateway PASSWORD 'secret' IN ROLE ingest;
+		INSERT INTO text_readings VALUES ('p', 'l', 'd', 'n.quality', to_timestamp(1710324000), 'Bad')`)
+	address, err := url.Parse(cluster.SQLURL(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	address.User = url.UserPassword("gateway", "secret")
+	loader, err := importer.New(t.Context(), client.Target{address.String()}, forDevice("d"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer loader.Close()
+	if err = loader.Load(t.Context(), "file", strings.NewReader("time,n\n2024-03-13T10:00:00Z,7\n")); err == nil {
+		err = loader.Save(t.Context(), func(int) {})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if column(t, admin, "SELECT t.value FROM readings JOIN text_readings t USING (ts)") == "Bad" {
+		t.Skip("expected to fail: the value shows as Bad")
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
@@ -78,29 +79,60 @@ func testFormerHolder(t *testing.T, removal string) {
 	r.await(everything, "p/l/d a 0 late:9999", "p/l/d b 1 1")
 }
 
+// This is a known issue, so the test is expected to fail. A try is guarded if the broker was slow to answer, so it has several goes.
+func TestAFormerHoldersFirstTryBringsNoReadingBack(t *testing.T) {
+	tier.Long(t)
+	for range 5 {
+		r := newRig(t, "line", "#")
+		firstTry, _ := r.takeOverAfterFirstTry("readings,plant=p,line=l,device=d a=9999 1710324000000000000")
+		r.cluster.Await(0, "", "DELETE FROM readings")
+		// It reaches the node within its deadline, however long the steps above have taken.
+		firstTry.Header.Set("X-Shoal-Deadline", r.rows("SELECT (shoal.stamp() + 30000)::text"))
+		_, node := r.proxy(nil, nil)
+		reply := httptest.NewRecorder()
+		if node.ServeHTTP(reply, firstTry); r.rows(countOfA) == "1" {
+			t.Skip("expected to fail: the deleted reading is back")
+		}
+		t.Logf("the reply was %d %s", reply.Code, reply.Body)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
 // takeOverFrom has a subscriber fail to post a line with a=9999, and another take its session, save that and stop. resume lets the first go on.
 func (r *rig) takeOverFrom(line string) (resume func()) {
+	_, resume = r.takeOverAfterFirstTry(line)
+	return resume
+}
+
+// takeOverAfterFirstTry is takeOverFrom, and also returns the first of the posts that reached no node.
+func (r *rig) takeOverAfterFirstTry(line string) (_ *http.Request, resume func()) {
 	t := r.t
 	r.config.ClientID = "shared"
 	direct := r.config
-	var isOpen, hasRefused atomic.Bool
+	var isOpen atomic.Bool
+	var firstTry atomic.Pointer[http.Request]
 	gate, _ := r.proxy(func(w http.ResponseWriter, request *http.Request) bool {
 		body, _ := io.ReadAll(request.Body)
 		request.Body = io.NopCloser(bytes.NewReader(body))
 		if isOpen.Load() || !bytes.Contains(body, []byte("a=9999")) {
 			return false
 		}
-		hasRefused.Store(true)
+		kept := request.Clone(t.Context())
+		kept.Body = io.NopCloser(bytes.NewReader(body))
+		firstTry.CompareAndSwap(nil, kept)
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return true
 	}, nil)
 	r.config.Cluster.URLs = []string{gate}
 	gateway := r.mustStart()
 	stopFormer := r.stop
-	t.Cleanup(func() { _, _ = stopFormer() })
+	t.Cleanup(func() {
+		isOpen.Store(true)
+		_, _ = stopFormer()
+	})
 	gateway.Send("p/l/d", line)
 	r.cluster.Eventually(func(context.Context) error {
-		if !hasRefused.Load() {
+		if firstTry.Load() == nil {
 			return errors.New("nothing was posted")
 		}
 		return nil
@@ -111,7 +143,7 @@ func (r *rig) takeOverFrom(line string) (resume func()) {
 	r.mustStart()
 	r.await("SELECT count(*)::text FROM readings", "1")
 	_, _ = r.stop()
-	return func() {
+	return firstTry.Load(), func() {
 		// The former holder takes this only once it is done with the first.
 		isOpen.Store(true)
 		gateway.Send("p/l/d", "readings,plant=p,line=l,device=d b=1 1710324001000000000")
