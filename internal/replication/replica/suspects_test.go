@@ -347,19 +347,20 @@ func TestANewMemberIsSuspectUntilItsLifeIsRecorded(t *testing.T) {
 
 // By its own members, node 2 could go on with nodes 1 and 3.
 func TestASuspectThatIsBehindHearsThatARangeWaitsForIt(t *testing.T) {
-	c := newCluster(t, 1, 4, 3)
-	c.crash(2)
-	c.mustChange(devices, Move{From: 3, To: 4})
-	c.crash(4)
-	c.run(5 * time.Second)
-	c.start(2)
-	c.propose(1, devices, testKey(1))
-	c.await("node 2 to hear", 3*time.Second, func() bool { return slices.Equal(c.node(2).host.Awaited(), []topology.NodeID{4}) })
-	c.vouch(2)
-	c.run(2 * time.Second)
-	if c.mustServeWithin(time.Second); len(c.node(2).host.Awaited()) > 0 {
-		t.Error("it still says that it is awaited")
-	}
+	inBothVersions(t, 1, 4, 3, func(c *cluster) {
+		c.crash(2)
+		c.mustChange(devices, Move{From: 3, To: 4})
+		c.crash(4)
+		c.run(5 * time.Second)
+		c.start(2)
+		c.propose(1, devices, testKey(1))
+		c.await("node 2 to hear", 3*time.Second, func() bool { return slices.Equal(c.node(2).host.Awaited(), []topology.NodeID{4}) })
+		c.vouch(2)
+		c.run(2 * time.Second)
+		if c.mustServeWithin(time.Second); len(c.node(2).host.Awaited()) > 0 {
+			c.t.Error("it still says that it is awaited")
+		}
+	})
 }
 
 func TestAVouchReachesAVoterThatTakesItselfForALearner(t *testing.T) {

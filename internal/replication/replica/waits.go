@@ -45,7 +45,7 @@ func (r *replica) wait() *Wait {
 // tellSuspects is for those that are so far behind that they have other members, or no replica, and cannot tell that they are needed.
 func (r *replica) tellSuspects(w *Wait) {
 	h := r.host
-	if w == nil || !h.finalized || h.now < r.toldSuspectsAt+idleInterval {
+	if w == nil || h.now < r.toldSuspectsAt+idleInterval {
 		return
 	}
 	r.toldSuspectsAt = h.now
