@@ -12,4 +12,4 @@
 
 **Test.** `TestAReadWaitsOnlyOnceForHistoryThatIsSilent`.
 
-**Cost.** If only one node cannot reach the bucket, the query that finds this out is refused when another replica needs over 0.75 s for it. Its repeat passes, since that node then fails at once.
+**Cost.** If only one node cannot reach the bucket, the query that finds this out is refused when another replica needs over 0.75 s for it. Its repeat passes, since that node then fails at once. A bucket that drops all requests for 3.5 s can also cost a query its answer: one that 0.6.0 answered after 5.6 s is refused after 4.8.
