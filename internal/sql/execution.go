@@ -480,6 +480,15 @@ func (x *execution) SafeNow() (int64, error) {
 	return snapshot.SafeNow, err
 }
 
+// AgreedNow implements system.Session.
+func (x *execution) AgreedNow() (int64, error) {
+	snapshot, err := x.config().Reader.Snapshot(x.ctx)
+	if apart := time.Duration(snapshot.Now-snapshot.SafeNow) * time.Microsecond; err == nil && apart > time.Minute {
+		err = sqlstate.Errorf(sqlstate.Unavailable, "the wall clocks of the keepers that answer are %v apart; put the wrong one right, or start another keeper", apart.Round(time.Second))
+	}
+	return snapshot.SafeNow, err
+}
+
 // Catalog implements builtin.Session.
 func (x *execution) Catalog() *catalog.Catalog { return x.catalog }
 

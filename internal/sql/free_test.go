@@ -1,9 +1,15 @@
 package sql_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/sql"
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/sqlstate"
 )
 
 func TestFreeingAndBackfillingFollowTheSearchPath(t *testing.T) {
@@ -57,4 +63,31 @@ func TestNothingIsFreedByARollupThatTheTransactionHasChanged(t *testing.T) {
 		{"CREATE TABLE other (n int); " + freeDaily, "", "1"},
 		{"SELECT sum(n) FROM daily", "", "1"},
 	})
+}
+
+// disputedTime is a node that hears a bare majority of the keepers, of which one has a slow wall clock.
+type disputedTime struct {
+	*sqltest.Cluster
+	behind time.Duration
+}
+
+func (c *disputedTime) Snapshot(ctx context.Context) (backend.Snapshot, error) {
+	s, err := c.Cluster.Snapshot(ctx)
+	s.SafeNow -= c.behind.Microseconds()
+	return s, err
+}
+
+func TestFreeingIsRefusedWhileASlowClockWouldLeaveHiddenReadings(t *testing.T) {
+	const free = "SELECT shoal.free_expired('readings')"
+	c := sqltest.New(t)
+	node := &disputedTime{Cluster: c, behind: 11 * time.Hour}
+	c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: c, Schema: c, Admin: c})
+	s := c.Session(t)
+	s.Must("INSERT INTO readings SELECT 'p', 'l', 'd', 's', now() - hours * interval '1 hour', 1 FROM unnest('{5,1}'::int[]) hours")
+	s.Must("ALTER TABLE readings SET (retention = '4 hours')")
+	expectFailure(t, s, free, sqlstate.Unavailable)
+	node.behind = time.Second
+	s.Must(free)
+	s.Must("ALTER TABLE readings RESET (retention)")
+	expect(t, s, "SELECT count(*) FROM readings", "1")
 }

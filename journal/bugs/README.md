@@ -174,6 +174,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Stalled disks stop the readers of a pending commit](stalled-disks-stop-the-readers-of-a-pending-commit.md): N1003, open
 - [A zone that had heard only itself was ready at once](a-zone-that-heard-itself-was-ready-at-once.md): N1004
 - [At cluster version 6, a suspect that was behind heard of no wait](a-suspect-that-was-behind-heard-of-no-wait-at-version-6.md)
+- [`shoal.free_expired` succeeded, and freed nothing](freeing-by-command-went-by-a-slow-clock.md)
 - [A value stood beside another line's status](a-value-stood-beside-another-lines-status.md): K810
 - [Four faults around the fixes of statuses and imports](four-faults-around-statuses-and-imports.md)
 - [An import saved half of a last cell, and merged tags that took no turns](an-import-guessed-at-a-cut-and-at-tags.md): K816, P805

@@ -19,7 +19,7 @@ func freeExpired(s Session, args []types.Value) (types.Value, error) {
 	if err := cmp.Or(checkReached(s, name), checkCommitted(s, "free_expired", name), s.CheckWritable("shoal.free_expired")); err != nil {
 		return types.Null(), err
 	}
-	now, err := s.SafeNow()
+	now, err := s.AgreedNow()
 	if err != nil {
 		return types.Null(), err
 	}

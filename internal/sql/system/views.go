@@ -61,6 +61,8 @@ type Session interface {
 	CheckWanted() error
 	// SafeNow returns the time that freeing goes by.
 	SafeNow() (int64, error)
+	// AgreedNow is SafeNow, and fails if that is far behind the time that hides readings.
+	AgreedNow() (int64, error)
 	// ConfirmAdmin fails unless the caller has the role admin at this moment.
 	ConfirmAdmin() error
 	// ChangeCatalog commits a change by itself.
