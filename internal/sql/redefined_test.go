@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -281,7 +282,13 @@ func TestTheIndexOfAForeignKeyThatDiedDoesNotOutliveItsKey(t *testing.T) {
 			return c.BeforeWrite()
 		})
 		expectFailure(t, s, "ALTER TABLE batches ADD FOREIGN KEY (recipe) REFERENCES recipes", sqlstate.Unavailable)
+		// The node stays dead for as long as it would try to drop the index.
+		time.Sleep(2 * time.Minute)
+		synctest.Wait()
 		c.BeforeWrite = nil
+		if indexes := c.Catalog().Tables["recipes"].Rules.Indexes; len(indexes) != 1 || !indexes[0].Building {
+			t.Fatalf("the dead node has left the indexes %+v", indexes)
+		}
 		s.Must("ALTER TABLE recipes DROP CONSTRAINT recipes_pkey, ADD PRIMARY KEY (id, revision); INSERT INTO recipes VALUES (1, 2)")
 	})
 }
