@@ -74,6 +74,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 
 - [A dropped user read the catalog of a node that was cut off](a-dropped-user-read-a-cut-off-nodes-catalog.md): K831
 - [A drained machine's key stayed a member's](a-drained-machines-key-stayed-a-members.md): K833
+- [A node that waited to join kept a lost machine's key valid](a-waiting-node-kept-a-lost-key-valid.md)
 - [A dropped column's values stayed in its rows](a-dropped-columns-values-stayed.md): K834
 - [The audit log had gaps](the-audit-log-had-gaps.md): K832
 - [The console made a broken alarm look healthy](the-console-looked-healthy.md)

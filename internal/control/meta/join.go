@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -100,8 +101,11 @@ func (c *Client) admit(ctx context.Context, node Node) (welcome, error) {
 	if joined.err != nil {
 		return welcome{}, joined.err
 	}
-	node, _ = joined.view.ownerOf(node.Folder)
-	if node.State == Removed {
+	node, isListed := joined.view.ownerOf(node.Folder)
+	if !isListed {
+		// Its next handshake says what to do.
+		return welcome{}, errors.New("its key was revoked while it waited to join")
+	} else if node.State == Removed {
 		return welcome{}, errRemoved(node.ID)
 	}
 	c.Record(backend.Event{Kind: "join", Node: node.ID, Reason: fmt.Sprintf("started at %s on machine %s", node.PeerAddress, node.Machine)})

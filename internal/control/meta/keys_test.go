@@ -51,6 +51,25 @@ func TestAKeyIsRevokedOnceItsNodeIsRemovedAndNoMemberUsesIt(t *testing.T) {
 	expect("once each member has its own", "own3 own4 shared")
 }
 
+func TestANodeThatWasWaitingToJoinCannotBringALostMachinesKeyBack(t *testing.T) {
+	s := newState()
+	join := func(id uint64, folder string, key pki.Fingerprint) {
+		s.apply(command{ID: id, Register: []Node{{Folder: folder, Node: topology.Node{PeerAddress: folder}, Keys: []pki.Fingerprint{key}}}})
+	}
+	join(1, "survivor", "own1")
+	join(2, "lost", "own2")
+	s.apply(command{ID: 3, SetState: &stateChange{Node: 2, State: Removed}})
+	// Its connection is from before the removal.
+	join(4, "emptied", "own2")
+	if _, isMember := s.view.ownerOf("emptied"); isMember || s.view.RevokedKeys()["own2"] != 2 {
+		t.Errorf("the members are %+v", s.view.Nodes)
+	}
+	join(5, "emptied", "certified")
+	if node, _ := s.view.ownerOf("emptied"); node.ID != 3 {
+		t.Errorf("with a new key it is %+v", node)
+	}
+}
+
 // This is a known issue, so the test is expected to fail.
 func TestADrainedPodsCopyOfASharedKeyIsNoMembersAnyMore(t *testing.T) {
 	s := newState()

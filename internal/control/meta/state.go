@@ -38,7 +38,7 @@ type command struct {
 	// Recovery goes with Leap.
 	Recovery Recovery
 	// Register adds nodes, or updates where they are. The first one founds the cluster,
-	// and one that has been removed stays as it is.
+	// one that has been removed stays as it is, and a new one with a revoked key is left out.
 	Register []Node
 	SetState *stateChange
 	// Catalog, or else Patch, is stored if its version is the next.
@@ -239,6 +239,9 @@ func (v *View) register(node Node) {
 	if known, found := v.ownerOf(node.Folder); found {
 		node.ID, node.State, node.Repeated = known.ID, known.State, true
 		node.Keys = withKeys(known.Keys, node.Keys)
+	} else if v.RevokedKeys()[node.Key()] != 0 {
+		// It asked before the key was revoked, and as a member it would make that valid again.
+		return
 	}
 	if node.State == Removed {
 		return
