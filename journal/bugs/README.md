@@ -77,6 +77,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A node that waited to join kept a lost machine's key valid](a-waiting-node-kept-a-lost-key-valid.md)
 - [A dropped column's values stayed in its rows](a-dropped-columns-values-stayed.md): K834
 - [The audit log had gaps](the-audit-log-had-gaps.md): K832
+- [A backup did not count its audit log](a-backup-did-not-count-its-audit-log.md)
 - [The console made a broken alarm look healthy](the-console-looked-healthy.md)
 
 ## Replication and recovery

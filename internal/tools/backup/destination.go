@@ -325,7 +325,7 @@ func (d *destination) finish(ctx context.Context, manifest *Manifest) error {
 	if err := objects.Sync(d.store, partsDir, segmentsDir); err != nil {
 		return err
 	}
-	manifest.Added = d.added.Load() + int64(len(text))
+	manifest.Added = d.added.Load() + int64(len(text)+len(manifest.auditLog))
 	named := manifest.TakenAt
 	if len(manifest.Follows) > 0 {
 		named, _ = namedFor(slices.Max(manifest.Follows))
