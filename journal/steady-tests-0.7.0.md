@@ -76,3 +76,32 @@ Its own CPU time was under a second, and the nodes' statements took 0.5 to 2 s e
 
 **What the method missed.** `sql/plan`'s pinned formats failed on main for most of an hour, and a model that reviewed other changes found that. The package takes 13 ms, but it had no changed test and came late in the order. Run all the quick packages first.
 The simulation's scripted tests use one seed, so repeating them shows nothing: only one of them was tried with other seeds, and that found a fault.
+
+## The third session
+
+The same method, on the 198 tests that were new or changed since `541af1d3`, on five cores at a load of 45 to 135. Most were repeated only as they were soon after they landed.
+The simulation's 34 and six seeded searches of storage ran only with their packages.
+
+| Tests | How | Tests | Runs | Failures |
+| --- | --- | --- | --- | --- |
+| New or changed | Crowded | 155, of which 136 ran 50 times or more | 7,481 | 0 |
+| New or changed | 809 stops | 155 | 2,113 | 0 |
+| The first of those, and old ones of `sql` that hook a write | `-race` | 83 | 1,550 | 0 |
+| Old, on one real node | Crowded | 356 | 4,562 | 0 |
+| `internal/tests/limits` | Whole, beside the others | 3 | 12 | 0 |
+| Whole packages | Once or twice, and the simulation three times | 135 packages | | 3 |
+| `shoal torture` | All scenarios once, and four of them 9 to 12 times more | | 61 | 0 |
+
+| Cause | Shown by | Remedy |
+| --- | --- | --- |
+| **The product:** [at version 6, a suspect that was behind heard of no wait](bugs/a-suspect-that-was-behind-heard-of-no-wait-at-version-6.md) | The full run: one of 3,000 seeds | It is told |
+| **The product:** [`shoal.free_expired` succeeded, and freed nothing](bugs/freeing-by-command-went-by-a-slow-clock.md) | The full run: torture's `random` | It is refused |
+| A new clock reads 1, so a test's deadline of one less was 0, which means none | A whole package. `TestAWriteAfterItsDeadlineSavesNothing` then failed 7 of 150 runs, and 0 of 200 since | It waits for a later stamp, as does a test of the client that sets the deadline 1 |
+| A failed index is now dropped in the background, which read a hook while an old test cleared it | The full run, under `-race` | Another model had the test wait for that. It and 17 like it then passed 50 times each |
+| Three packages' pinned formats lacked a field | The quick packages | Pinned again. One type is pinned in several packages |
+| One finding of the linter | | Fixed |
+| Two tests had lost a claim when their behaviour changed | Reading | `TestAPartitionsFormerOwnerBringsNoReadingBack` shows again that the kept partition's record is saved, and the test of large transactions bounds what those that wait hold |
+
+**What remains.** `internal/tests/limits` judges real memory: its highest peak was 302 MiB of the 384 that it allows. Any change of the router, the replicas or the clock deals the simulation's seeds anew, and only `.ci/run` tries all 3,000. Torture draws new seeds each time.
+
+**Wrong guess.** The new tests were taken for the risk, and none failed. The one that failed by chance was old, and so were both faults of the product.
