@@ -39,6 +39,21 @@ The generator was one program with one load, and its cores rose and fell with th
 Three runs neither show a cost of a few percent nor rule it out. The median of the worst 10 s was the higher one in both comparisons on this page. No commit was timed by itself here.
 The first to try would be `8e487a6c` and `b34c229d`, which change when background work runs, and were tuned on tight cores.
 
+## After the fixes at the limits
+
+The same method, with `887d2291`. 0.6.0 ran first in each pair. No query failed, and no answer was wrong.
+
+| Measure | 0.6.0 | 0.7.0 |
+| --- | --- | --- |
+| Query p50, ms | 2.59, 2.53, 2.50, 2.58 | 2.66, 2.64, 2.51, 2.56 |
+| Query p99 in the worst 10 s | 7.49, 7.01, 6.75, 7.23 | 7.94, 7.65, 6.85, 7.55 |
+| The same in the worst second | 11.8, 9.5, 10.8, 9.9 | 14.1, 9.5, 8.5, 11.8 |
+| Write acknowledgement p99 | 21.0, 19.8, 19.3, 20.2 | 21.2, 21.0, 19.8, 20.5 |
+| Cores, all nodes | 7.05, 6.25, 6.10, 6.77 | 8.05, 7.08, 6.28, 6.78 |
+
+The worst 10 s are higher in all four pairs, by 7% in the median. That is the third comparison to point the same way, after 9% and 4%, so it is probably real, and probably came with the first fixes. Its cause has not been traced.
+The generator, which is the same program in both, also took more CPU in each of 0.7.0's runs, so the host or the order of the runs may have a part.
+
 ## A follower at full rate
 
 One run on the same kind of machine had six nodes, all of `veltra`'s readings and queries, and `shoal backup --follow`.

@@ -137,6 +137,11 @@ const (
 	dropPatience = 100 * time.Millisecond
 )
 
+// mayComeOfOutage is also true of a step that was left in doubt or cut short, since those do not always name their cause.
+func mayComeOfOutage(failure error) bool {
+	return sqlstate.OutageBehind(failure) != nil || sqlstate.Is(failure, sqlstate.OutcomeUnknown) || sqlstate.Is(failure, sqlstate.Conflict)
+}
+
 // dropBuilding drops the indexes of a statement that has failed, and waits for the first attempt at that.
 // If all fail, the indexes stay until they are dropped or made again.
 func (x *execution) dropBuilding(failure error) {
@@ -144,7 +149,7 @@ func (x *execution) dropBuilding(failure error) {
 	if begun == nil {
 		return
 	}
-	if x.building = nil; sqlstate.OutageBehind(failure) != nil {
+	if x.building = nil; mayComeOfOutage(failure) {
 		patience = dropPatience
 	}
 	x.session.abandonPending(patience)

@@ -90,3 +90,40 @@ func TestAnIndexThatIsDroppedBeforeItsFillingIsStillBuiltBesideWrites(t *testing
 		expect(t, s, "SELECT count(*) FROM recipes WHERE revision = 1", "3")
 	})
 }
+
+// lostAtAnEdit is a node that loses every majority with one of its changes of the catalog, and is not told why that has no answer.
+type lostAtAnEdit struct {
+	*sqltest.Cluster
+	editsLeft atomic.Int32
+}
+
+func (c *lostAtAnEdit) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	left := c.editsLeft.Add(-1)
+	if left > 0 {
+		return c.Cluster.ChangeCatalog(ctx, edit)
+	}
+	if err := waitForMajority(); left < 0 {
+		return err
+	}
+	return sqlstate.Errorf(sqlstate.OutcomeUnknown, "the change may or may not have been saved")
+}
+
+func TestAnIndexThatIsLeftInDoubtDoesNotWaitForItsDropping(t *testing.T) {
+	for edits, isBuilt := int32(1), false; !isBuilt; edits++ {
+		onFakeClock(t, func(t *testing.T) {
+			c := sqltest.New(t)
+			c.Session(t).Must("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)")
+			node := &lostAtAnEdit{Cluster: c}
+			node.editsLeft.Store(edits)
+			c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: node, Admin: c})
+			s, began := c.Session(t), time.Now()
+			_, err := s.Run("CREATE INDEX ON t (v)")
+			if took := time.Since(began); took > backend.RefusalLimit {
+				t.Errorf("with an outage from edit %d, it got %v after %v", edits, err, took)
+			}
+			isBuilt = node.editsLeft.Load() > 0
+			// The node gives the dropping up.
+			time.Sleep(2 * time.Minute)
+		})
+	}
+}

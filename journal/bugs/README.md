@@ -175,6 +175,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Small statements waited among large ones](small-statements-waited-among-large-ones.md): N1020, N1021, N1022
 - [Stalled disks stop the readers of a pending commit](stalled-disks-stop-the-readers-of-a-pending-commit.md): N1003, open
 - [A zone that had heard only itself was ready at once](a-zone-that-heard-itself-was-ready-at-once.md): N1004
+- [An index that was left in doubt was refused late](an-index-left-in-doubt-was-refused-late.md): N1100
 - [At cluster version 6, a suspect that was behind heard of no wait](a-suspect-that-was-behind-heard-of-no-wait-at-version-6.md)
 - [`shoal.free_expired` succeeded, and freed nothing](freeing-by-command-went-by-a-slow-clock.md)
 - [A value stood beside another line's status](a-value-stood-beside-another-lines-status.md): K810
