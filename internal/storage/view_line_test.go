@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -154,6 +155,11 @@ func TestALineStaysExactThroughFoldsBacklogsAndOldStamps(t *testing.T) {
 
 func TestSlidingWindowsOfALongLineStayExactWhileItsClassesChange(t *testing.T) {
 	t.Parallel()
+	// On the real clock, the store's own sweeps drop the fronts whenever a comparison takes two seconds.
+	synctest.Test(t, testSlidingWindows)
+}
+
+func testSlidingWindows(t *testing.T) {
 	const devices = 2300
 	l := &unevenLine{Range: newWhole(t, vfs.NewMem()), random: rand.New(rand.NewPCG(3, 4)), now: epoch, next: slices.Repeat([]int64{epoch}, devices)}
 	r := l.random

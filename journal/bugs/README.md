@@ -176,6 +176,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [Stalled disks stop the readers of a pending commit](stalled-disks-stop-the-readers-of-a-pending-commit.md): N1003, open
 - [A zone that had heard only itself was ready at once](a-zone-that-heard-itself-was-ready-at-once.md): N1004
 - [An index that was left in doubt was refused late](an-index-left-in-doubt-was-refused-late.md): N1100
+- [A stale route uses up the budget of repeats](a-stale-route-used-up-the-budget-of-repeats.md): open
 - [At cluster version 6, a suspect that was behind heard of no wait](a-suspect-that-was-behind-heard-of-no-wait-at-version-6.md)
 - [`shoal.free_expired` succeeded, and freed nothing](freeing-by-command-went-by-a-slow-clock.md)
 - [A value stood beside another line's status](a-value-stood-beside-another-lines-status.md): K810
