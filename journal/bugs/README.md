@@ -177,6 +177,7 @@ Each note says how a bug showed, its cause, the fix and its test. These were fou
 - [A zone that had heard only itself was ready at once](a-zone-that-heard-itself-was-ready-at-once.md): N1004
 - [An index that was left in doubt was refused late](an-index-left-in-doubt-was-refused-late.md): N1100
 - [A stale route uses up the budget of repeats](a-stale-route-used-up-the-budget-of-repeats.md): open
+- [A broker's refusal of a certificate could be retried for ever](a-refused-certificate-was-retried-for-ever.md)
 - [At cluster version 6, a suspect that was behind heard of no wait](a-suspect-that-was-behind-heard-of-no-wait-at-version-6.md)
 - [`shoal.free_expired` succeeded, and freed nothing](freeing-by-command-went-by-a-slow-clock.md)
 - [A value stood beside another line's status](a-value-stood-beside-another-lines-status.md): K810

@@ -348,7 +348,6 @@ func TestASettingThatCannotWorkEndsTheCommand(t *testing.T) {
 		"401":         func(c *Config) { c.Cluster.Token = "wrong" },
 		"--broker-ca": func(c *Config) { c.BrokerTLS = nil },
 		"--broker-cert": func(c *Config) {
-			// With TLS 1.3 the broker's alert can be lost to a reset, and the command then tries again.
 			c.Broker, c.BrokerTLS = &url.URL{Scheme: "mqtts", Host: mutual.Address}, right.BrokerTLS
 		},
 		"refuses the connection": func(c *Config) {

@@ -4,6 +4,10 @@ import (
 	"bufio"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/tools/bridge"
 )
 
 // socket buffers reads, and stops them while the queue is full. Paho locks it around each packet that it writes.
@@ -14,6 +18,8 @@ type socket struct {
 	queue  *queue
 	closed chan struct{}
 	once   sync.Once
+	// hasReader is set from the first Read on.
+	hasReader atomic.Bool
 }
 
 func newSocket(conn net.Conn, q *queue) *socket {
@@ -21,10 +27,22 @@ func newSocket(conn net.Conn, q *queue) *socket {
 }
 
 func (s *socket) Read(into []byte) (int, error) {
-	if s.reader.Buffered() == 0 {
+	if s.hasReader.Store(true); s.reader.Buffered() == 0 {
 		s.queue.awaitRoom(s.closed)
 	}
 	return s.reader.Read(into)
+}
+
+// Write looks for the cause if the greeting fails. With TLS 1.3, a broker that refuses a client's certificate can
+// send its alert and reset the connection before that is written.
+func (s *socket) Write(data []byte) (int, error) {
+	n, err := s.Conn.Write(data)
+	if err != nil && !s.hasReader.Load() && s.SetReadDeadline(time.Now().Add(time.Second)) == nil {
+		if _, cause := s.Conn.Read(make([]byte, 1)); bridge.IsAlert(cause) {
+			return n, cause
+		}
+	}
+	return n, err
 }
 
 func (s *socket) Close() error {
